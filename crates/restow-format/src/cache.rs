@@ -116,6 +116,15 @@ impl BlockCache {
         Ok(metadata)
     }
 
+    /// Starts reading the footer of a data block, unless its metadata is cached.
+    pub fn prefetch_metadata(&self, store: &dyn BlockStore, block: &BlockDescriptor) -> Result<()> {
+        let BlockFingerprint { hash, length, footer_length, .. } = block.fingerprint;
+        if !self.entries.contains_key(&(hash, MetadataUse::Reading)) {
+            store.open_block(block)?.prefetch_range(length.saturating_sub(footer_length.into())..length);
+        }
+        Ok(())
+    }
+
     /// Opens a data block of `store` with cached metadata.
     pub fn open_data_block(
         &self,

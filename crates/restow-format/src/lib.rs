@@ -20,7 +20,7 @@ mod values;
 pub use cache::BlockCache;
 pub use container_file::{
     ContainerFile, RunningReads, StoredBlock, lower_thread_read_priority, raise_open_file_limit,
-    read_thread_disk_time,
+    read_thread_disk_time, set_disk_wait_listener,
 };
 pub use data_block::*;
 pub use deletions::{

@@ -148,7 +148,7 @@ impl Request for ExtractRows {
     }
 }
 
-/// Lists the segments of a node's copy of a partition, if it is built.
+/// Lists the segments of a node's copy of a partition, also of one that lacks some rows.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ListSegments {
     pub table: TableId,

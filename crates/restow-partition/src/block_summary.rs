@@ -88,41 +88,56 @@ impl<'a> LookupKey<'a> {
 /// The bounds and key filters of a sorted segment's blocks.
 #[derive(Default)]
 pub(crate) struct KeyDirectory {
-    /// Without the blocks whose keys are all null.
+    /// Sorted by their least keys, without the blocks whose keys are all null.
     blocks: Vec<KeyBlock>,
-    /// Whether each block's keys follow those of the previous one.
-    is_sorted: bool,
 }
 
 struct KeyBlock {
+    /// That in the manifest.
+    position: u32,
+    /// The index of the block with the greatest `max` up to this one. Only overlapping runs make that another block.
+    max_index: u32,
     min: Value,
     /// `None` if there is no upper bound.
     max: Option<Value>,
     key_filter: Bytes,
 }
 
+impl KeyBlock {
+    fn is_before(&self, value: &Value) -> bool {
+        self.max.as_ref().is_some_and(|max| max < value)
+    }
+}
+
 impl KeyDirectory {
     pub fn new(layout: &IndexLayout, manifest: &Manifest, summaries: &[BlockSummary]) -> Self {
-        let describe_block = |(block, summary): (&Arc<BlockDescriptor>, &BlockSummary)| {
+        let describe_block = |((block, summary), position): ((&Arc<BlockDescriptor>, &BlockSummary), u32)| {
             let bounds = block.as_data()?.statistics.get_column(layout.axes[0].column)?.into_owned();
-            Some(KeyBlock { min: bounds.min?, max: bounds.max, key_filter: summary.key_filter.clone() })
+            let key_filter = summary.key_filter.clone();
+            Some(KeyBlock { position, max_index: 0, min: bounds.min?, max: bounds.max, key_filter })
         };
-        let blocks = manifest.blocks.iter().zip(summaries).filter(|_| layout.order.is_none());
-        let blocks = Vec::from_iter(blocks.filter_map(describe_block));
-        let is_sorted =
-            blocks.is_sorted_by(|left, right| left.max.as_ref().is_some_and(|max| *max <= right.min));
-        Self { blocks, is_sorted }
+        let blocks = manifest.blocks.iter().zip(summaries).zip(0..).filter(|_| layout.order.is_none());
+        let mut blocks = Vec::from_iter(blocks.filter_map(describe_block));
+        blocks.sort_by(|left, right| left.min.cmp(&right.min));
+        let mut max_index = 0;
+        for index in 0..blocks.len() {
+            if blocks[index].max.as_ref().is_none_or(|max| blocks[max_index].is_before(max)) {
+                max_index = index;
+            }
+            blocks[index].max_index = max_index as u32;
+        }
+        Self { blocks }
     }
 
-    pub fn may_contain(&self, key: &LookupKey) -> bool {
-        let is_before = |block: &KeyBlock| block.max.as_ref().is_some_and(|max| max < key.value);
-        let start = if self.is_sorted { self.blocks.partition_point(is_before) } else { 0 };
-        let mut blocks = self.blocks[start..].iter().take_while(|it| !self.is_sorted || it.min <= *key.value);
-        blocks.any(|block| {
-            block.min <= *key.value
-                && !is_before(block)
+    /// Iterates over the positions in the manifest of at least the blocks that have `key`.
+    pub fn iter_blocks(&self, key: &LookupKey) -> impl Iterator<Item = u32> {
+        let start = self.blocks.partition_point(|it| self.blocks[it.max_index as usize].is_before(key.value));
+        let blocks = self.blocks[start..].iter().take_while(|block| block.min <= *key.value);
+        let blocks = blocks.filter(|block| {
+            !block.is_before(key.value)
                 && KeyFilter::from_bytes(&block.key_filter).is_none_or(|it| it.may_contain(key.hash))
-        })
+        });
+        blocks.map(|block| block.position)
     }
 }
 
@@ -164,9 +179,15 @@ struct SegmentBlock {
     is_corrupt: Arc<AtomicBool>,
 }
 
+impl SegmentBlock {
+    fn is_footer(&self, range: &Range<u64>) -> bool {
+        range.start > self.metadata.start && range.end == self.metadata.end
+    }
+}
+
 impl BlockSource for SegmentBlock {
     fn read_ranges(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
-        if matches!(ranges, [range] if range.start > self.metadata.start && range.end == self.metadata.end) {
+        if matches!(ranges, [range] if self.is_footer(range)) {
             self.source.prefetch_range(self.metadata.clone());
         }
         self.source.read_ranges(ranges).inspect_err(|_| _ = self.report_corruption())
@@ -177,7 +198,7 @@ impl BlockSource for SegmentBlock {
     }
 
     fn prefetch_range(&self, range: Range<u64>) {
-        self.source.prefetch_range(range);
+        self.source.prefetch_range(if self.is_footer(&range) { self.metadata.clone() } else { range });
     }
 
     fn evict_cached_pages(&self) {

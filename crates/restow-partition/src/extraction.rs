@@ -6,10 +6,11 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array, new_null_array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{concat, concat_batches, take, take_record_batch};
-use arrow::datatypes::{Int64Type, Schema, SchemaRef};
+use arrow::datatypes::{Int64Type, SchemaRef};
 use restow_format::{Chunk, DataBlockReader};
 use restow_types::{Column, ColumnId, ColumnStatistics, KeyCell, Result, RowIdSet, Value};
 
+use crate::layout::create_schema;
 use crate::routing::CellRouter;
 use crate::{IndexLayout, compute_keys};
 
@@ -54,20 +55,34 @@ impl SourceBlock {
 
     /// Returns `columns` for at most `row_count` evenly spread rows of `zone`.
     pub fn sample_zone(&self, zone: usize, columns: &[Column], row_count: usize) -> Result<RecordBatch> {
-        let zone_rows = self.reader.get_zone_rows(zone);
-        let row_count = row_count.min(zone_rows.len());
-        let rows = Vec::from_iter((0..row_count).map(|index| (index * zone_rows.len() / row_count) as u32));
-        let ids = Vec::from_iter(columns.iter().map(|column| column.id));
-        let chunks = self.read_zone_chunks(&[zone], &ids)?.remove(0);
-        let arrays = columns.iter().zip(&chunks).map(|(column, chunk)| match chunk {
-            _ if column.id == ColumnId::ROW_ID => {
-                Ok(Arc::new(Int64Array::from(self.decode_row_ids(zone, chunk.as_ref(), &rows)?)) as ArrayRef)
-            }
-            Some(chunk) => chunk.decode_rows(&rows),
-            None => Ok(create_nulls(column, row_count)),
-        });
-        let schema = Schema::new(Vec::from_iter(columns.iter().map(Column::to_stored_arrow)));
-        Ok(RecordBatch::try_new(Arc::new(schema), arrays.collect::<Result<_>>()?)?)
+        self.read_columns(&[zone], columns, |length| {
+            let row_count = row_count.min(length);
+            (0..row_count).map(|index| (index * length / row_count) as u32).collect()
+        })
+    }
+
+    /// Returns `columns` for the rows that `select_rows` lists for each of `zones`, given its length.
+    pub(crate) fn read_columns(
+        &self,
+        zones: &[usize],
+        columns: &[Column],
+        select_rows: impl Fn(usize) -> Vec<u32>,
+    ) -> Result<RecordBatch> {
+        let schema = create_schema(columns);
+        let decode_zone = |(zone, chunks): (&usize, Vec<Option<Chunk>>)| {
+            let rows = select_rows(self.reader.get_zone_rows(*zone).len());
+            let arrays = columns.iter().zip(&chunks).map(|(column, chunk)| match chunk {
+                _ if column.id == ColumnId::ROW_ID => {
+                    Ok(Arc::new(Int64Array::from(self.decode_row_ids(*zone, chunk.as_ref(), &rows)?))
+                        as ArrayRef)
+                }
+                Some(chunk) => chunk.decode_rows(&rows),
+                None => Ok(create_nulls(column, rows.len())),
+            });
+            Ok(RecordBatch::try_new(schema.clone(), arrays.collect::<Result<_>>()?)?)
+        };
+        let chunks = self.read_zone_chunks(zones, &Vec::from_iter(columns.iter().map(|column| column.id)))?;
+        Ok(concat_batches(&schema, &zones.iter().zip(chunks).map(decode_zone).collect::<Result<Vec<_>>>()?)?)
     }
 
     /// Returns the values of all rows, in the order in which they are stored.

@@ -7,13 +7,13 @@ use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{LexicographicalComparator, SortColumn, cast};
 use arrow::datatypes::{DataType, Int64Type, Schema, SchemaRef};
 use restow_format::{BlockStreamWriter, StoredColumn, StreamOptions, get_array_value};
-use restow_rewrite::kd_tree::order_rows;
 use restow_types::{
     Column, ColumnId, Error, GlobalIndexDefinition, KdTreeLayout, KeyAxis, Result, TableSchema, Value,
 };
 
 use crate::compute_keys;
 use crate::keys::NULL_KEY;
+use crate::time_order::order_by_axes_and_time;
 
 /// A selective query reads about one zone of each segment, so small segments get small zones.
 const ZONE_ROWS: std::ops::RangeInclusive<usize> = 256..=1024;
@@ -43,7 +43,7 @@ impl IndexLayout {
     }
 
     pub fn create_schema(&self) -> SchemaRef {
-        Arc::new(Schema::new(Vec::from_iter(self.columns.iter().map(Column::to_stored_arrow))))
+        create_schema(&self.columns)
     }
 
     pub(crate) fn find_position(&self, id: ColumnId) -> Result<usize> {
@@ -64,7 +64,7 @@ impl IndexLayout {
     pub(crate) fn order_rows(&self, rows: &RecordBatch, zone_rows: usize) -> Result<UInt32Array> {
         let get_column = |id| -> Result<ArrayRef> { Ok(rows.column(self.find_position(id)?).clone()) };
         match &self.order {
-            Some(order) => Ok(order_rows(order, zone_rows, get_column)?.into()),
+            Some(order) => Ok(order_by_axes_and_time(&self.axes, order, zone_rows, get_column)?.into()),
             None => self.sort_rows(rows),
         }
     }
@@ -120,6 +120,10 @@ fn sort_by_key_prefix(keys: &[i64], compare_rows: impl Fn(usize, usize) -> Order
         ties.sort_by(|left, right| compare_rows(get_row(left), get_row(right)));
     }
     words.iter().map(|word| get_row(word) as u32).collect()
+}
+
+pub(crate) fn create_schema(columns: &[Column]) -> SchemaRef {
+    Arc::new(Schema::new(Vec::from_iter(columns.iter().map(Column::to_stored_arrow))))
 }
 
 fn create_missing_column_error(id: ColumnId) -> Error {

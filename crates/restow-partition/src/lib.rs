@@ -5,17 +5,20 @@
 //! set of row ids, and a small unsorted tail.
 
 mod block_summary;
+mod block_tree;
 mod extraction;
 mod hung_writes;
 mod keys;
 mod layout;
 mod merge;
+mod ordered_merge;
 mod routing;
 mod segment;
 mod segment_writer;
 mod splitter;
 mod store;
 mod tail;
+mod time_order;
 
 pub use block_summary::LookupKey;
 pub use extraction::{RowExtractor, SourceBlock};

@@ -4,10 +4,14 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
 use std::ops::Range;
 
+use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
 use restow_format::{DeletedRows, get_array_value};
-use restow_types::{BlockDescriptor, KeyAxis, KeyCell, Result};
+use restow_types::{BlockDescriptor, Column, KeyCell, Result};
 
-use crate::{IndexLayout, RowExtractor, Segment, SegmentWriter, compute_keys};
+use crate::layout::create_schema;
+use crate::ordered_merge::merge_ordered_blocks;
+use crate::{IndexLayout, RowExtractor, Segment, SegmentWriter};
 
 /// One read from each open block of a merge takes, in all, about this share of its memory.
 const READ_AHEAD_DIVISOR: u64 = 16;
@@ -75,7 +79,7 @@ pub(crate) fn choose_paid_merge(
     best.map(|(_, range)| range)
 }
 
-/// Holds about `memory_bytes` of rows at a time. Sorted inputs of any size are read once, and give one sorted run.
+/// Holds about `memory_bytes` of rows at a time. Inputs of any size give one sorted run, or one k-d tree.
 pub(crate) fn write_merged_segment(
     mut writer: SegmentWriter,
     layout: &IndexLayout,
@@ -87,18 +91,19 @@ pub(crate) fn write_merged_segment(
     let input_bytes: u64 = inputs.iter().map(|input| input.blocks.decoded_bytes).sum();
     let blocks =
         inputs.iter().flat_map(|input| input.blocks.manifest.blocks.iter().map(move |it| (input, &**it)));
-    if layout.order.is_none() && input_bytes > memory_bytes {
-        merge_sorted_blocks(&mut writer, layout, &cell, &Vec::from_iter(blocks), purged_rows, memory_bytes)?;
-    } else {
-        for (input, block) in blocks {
-            if writer.get_pending_bytes() as u64 > memory_bytes {
-                writer.write_run()?;
-                writer.store_blocks()?;
+    let blocks = Vec::from_iter(blocks);
+    match &layout.order {
+        _ if input_bytes <= memory_bytes => {
+            for (input, block) in blocks {
+                let rows =
+                    RowExtractor::read_cell(layout, &cell, &input.blocks.open_block(block)?, &input.row_ids)?;
+                writer.add_rows(purged_rows.filter_batch(rows, 0)?);
             }
-            let rows =
-                RowExtractor::read_cell(layout, &cell, &input.blocks.open_block(block)?, &input.row_ids)?;
-            writer.add_rows(purged_rows.filter_batch(rows, 0)?);
         }
+        Some(order) => {
+            merge_ordered_blocks(&mut writer, (layout, order), inputs, &blocks, purged_rows, memory_bytes)?
+        }
+        None => merge_sorted_blocks(&mut writer, layout, &cell, &blocks, purged_rows, memory_bytes)?,
     }
     writer.write_run()?;
     writer.store_blocks()?;
@@ -152,30 +157,35 @@ fn merge_sorted_blocks(
     Ok(())
 }
 
-/// Returns the keys of about `row_count` rows, for each axis.
-pub(crate) fn sample_keys(segments: &[Segment], axes: &[KeyAxis], row_count: u64) -> Result<Vec<Vec<i64>>> {
+/// Returns `columns` for about `row_count` evenly spread rows. It opens only the blocks that have one.
+pub(crate) fn sample_rows(segments: &[Segment], columns: &[Column], row_count: u64) -> Result<RecordBatch> {
     let total_count: u64 = segments.iter().map(|segment| segment.blocks.manifest.row_count).sum();
     let stride = total_count.div_ceil(row_count).max(1) as usize;
-    let mut keys = vec![Vec::new(); axes.len()];
+    // One random row of each stride, so that the sample does not follow the order within zones.
+    let strides = (0..total_count as usize).step_by(stride);
+    let choose_row = |start: usize| rand::random_range(start..(start + stride).min(total_count as usize));
+    let mut rows = strides.map(choose_row).peekable();
+    let mut batches = Vec::new();
+    let mut block_end = 0;
     for Segment { blocks, .. } in segments {
-        for (block, data) in blocks.manifest.iter_data_blocks() {
-            let rows = rand::random_range(0..stride)..data.statistics.row_count as usize;
-            if rows.is_empty() {
+        for (descriptor, data) in blocks.manifest.iter_data_blocks() {
+            let block_start = block_end;
+            block_end += data.statistics.row_count as usize;
+            if rows.peek().is_none_or(|row| *row >= block_end) {
                 continue;
             }
-            let reader = blocks.open_block(block)?.reader;
-            for row in rows.step_by(stride) {
-                let zone = reader.find_zone(row).unwrap_or_default();
-                let zone_row = (row - reader.get_zone_rows(zone).start) as u32;
-                let chunks =
-                    reader.read_chunks(&Vec::from_iter(axes.iter().map(|axis| (zone, axis.column))))?;
-                for ((axis, chunk), keys) in axes.iter().zip(chunks.into_iter().flatten()).zip(&mut keys) {
-                    keys.extend(compute_keys(*axis, &chunk.decode_rows(&[zone_row])?)?);
+            let block = blocks.open_block(descriptor)?;
+            for zone in 0..block.reader.get_zone_count() {
+                let Range { start, end } = block.reader.get_zone_rows(zone);
+                let zone_rows = std::iter::from_fn(|| rows.next_if(|row| *row < block_start + end));
+                let zone_rows = Vec::from_iter(zone_rows.map(|row| (row - block_start - start) as u32));
+                if !zone_rows.is_empty() {
+                    batches.push(block.read_columns(&[zone], columns, |_| zone_rows.clone())?);
                 }
             }
         }
     }
-    Ok(keys)
+    Ok(concat_batches(&create_schema(columns), &batches)?)
 }
 
 #[cfg(test)]

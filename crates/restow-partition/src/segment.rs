@@ -13,6 +13,7 @@ use restow_types::{
 };
 
 use crate::block_summary::{BlockSummary, KeyDirectory, SegmentFile};
+use crate::block_tree::BlockTree;
 use crate::{IndexLayout, LookupKey, SourceBlock};
 
 /// Version 2 lacks the summaries of blocks. A file of any other is discarded, and its rows are copied again.
@@ -75,6 +76,7 @@ pub struct SegmentBlocks {
     /// Those of all its blocks.
     pub(crate) statistics: Statistics,
     encoded_bytes: u64,
+    tree: BlockTree,
     keys: KeyDirectory,
     /// Whether a read of its file has failed, or has failed its checksum.
     pub(crate) is_corrupt: Arc<AtomicBool>,
@@ -87,12 +89,24 @@ pub(crate) struct SegmentUsage {
     pub scan_count: u64,
     /// That of the last one, or of the segment's opening.
     pub time: Instant,
+    /// Whether the last one waited for the disk, or else whether the segment has a file.
+    pub is_cold: bool,
 }
 
 impl SegmentBlocks {
-    /// Returns false only if no row has `key`. It reads nothing from the disk.
-    pub fn may_contain(&self, key: &LookupKey) -> bool {
-        self.keys.may_contain(key)
+    /// Iterates over the positions of at least the blocks that have `key`. It reads nothing from the disk.
+    pub fn iter_key_blocks(&self, key: &LookupKey) -> impl Iterator<Item = u32> {
+        self.keys.iter_blocks(key)
+    }
+
+    /// Returns the ascending positions of at least the blocks whose statistics pass `may_match`.
+    pub fn list_matching_blocks(&self, may_match: impl Fn(&Statistics) -> bool) -> Vec<u32> {
+        self.tree.list_blocks(may_match)
+    }
+
+    /// Returns whether the next scan is likely to wait for the disk.
+    pub fn is_cold(&self) -> bool {
+        self.usage.lock().is_cold
     }
 
     /// Returns the bytes in memory of a segment that was prepared before its rows were published, and otherwise 0.
@@ -100,9 +114,13 @@ impl SegmentBlocks {
         if self.is_prepared { self.sum_encoded_bytes() } else { 0 }
     }
 
-    pub fn record_scan(&self, now: Instant) {
+    pub fn record_scan(&self, now: Instant, has_waited_for_disk: bool) {
         let mut usage = self.usage.lock();
-        *usage = SegmentUsage { scan_count: usage.scan_count + 1, time: now };
+        *usage = SegmentUsage {
+            scan_count: usage.scan_count + 1,
+            time: now,
+            is_cold: has_waited_for_disk && self.path.is_some(),
+        };
     }
 
     pub fn open_block(&self, block: &BlockDescriptor) -> Result<SourceBlock> {
@@ -148,18 +166,18 @@ impl Segment {
         path: Option<PathBuf>,
     ) -> Result<Self> {
         let SegmentHeader { row_ids, manifest, decoded_bytes } = header;
-        if summaries.len() != manifest.blocks.len() {
-            return Err(Error::corruption("the segment has no summary of some block"));
+        if summaries.len() != manifest.blocks.len() || manifest.iter_data_blocks().count() != summaries.len()
+        {
+            return Err(Error::corruption("the segment has no summary or no statistics of some block"));
         }
         let is_corrupt = Arc::default();
         if path.is_some() {
             store = Box::new(SegmentFile::new(store.as_ref(), &manifest, summaries, &is_corrupt)?);
         }
-        let mut statistics = Statistics::default();
-        manifest.iter_data_blocks().for_each(|(_, data)| statistics.merge(&data.statistics));
+        let (tree, statistics) = BlockTree::new(&manifest);
         let encoded_bytes = manifest.blocks.iter().map(|block| block.fingerprint.length).sum();
         let keys = KeyDirectory::new(layout, &manifest, summaries);
-        let usage = Mutex::new(SegmentUsage { scan_count: 0, time: Instant::now() });
+        let usage = Mutex::new(SegmentUsage { scan_count: 0, time: Instant::now(), is_cold: path.is_some() });
         Ok(Self {
             row_ids,
             blocks: Arc::new(SegmentBlocks {
@@ -170,6 +188,7 @@ impl Segment {
                 is_prepared: false,
                 statistics,
                 encoded_bytes,
+                tree,
                 keys,
                 is_corrupt,
                 usage,

@@ -17,7 +17,7 @@ use restow_types::{
 
 use crate::block_summary::BlockSummary;
 use crate::hung_writes::track_write;
-use crate::merge::write_merged_segment;
+use crate::merge::{MIN_GROWTH_FACTOR, write_merged_segment};
 use crate::segment::encode_header;
 use crate::{IndexLayout, PartitionFingerprint, Segment};
 
@@ -39,6 +39,7 @@ pub struct SegmentWriter {
     /// The greatest sort value that has been written.
     max_value: Option<Value>,
     has_overlapping_runs: bool,
+    run_count: u64,
     descriptors: Vec<Arc<BlockDescriptor>>,
     summaries: Vec<BlockSummary>,
     decoded_bytes: u64,
@@ -58,6 +59,7 @@ impl SegmentWriter {
             max_run_bytes: 0,
             max_value: None,
             has_overlapping_runs: false,
+            run_count: 0,
             descriptors: Vec::new(),
             summaries: Vec::new(),
             decoded_bytes: 0,
@@ -100,6 +102,8 @@ impl SegmentWriter {
             self.has_overlapping_runs |= get_value(order.value(0))? < self.max_value;
             self.max_value = self.max_value.take().max(get_value(order.value(order.len() - 1))?);
         }
+        self.run_count += 1;
+        self.has_overlapping_runs |= layout.order.is_some() && self.run_count >= MIN_GROWTH_FACTOR;
         let pieces = (0..order.len()).step_by(ROWS_PER_PIECE).map(|start| {
             let positions = order.slice(start, ROWS_PER_PIECE.min(order.len() - start));
             Ok(take_arrays(rows.columns(), &positions, None)?)
@@ -150,7 +154,8 @@ impl SegmentWriter {
     }
 
     /// The caller has added every row of the cell that has one of `row_ids`, and no other row.
-    /// Sorted runs that overlap are merged, with the memory of the largest, since a lookup would read a zone of each.
+    /// Sorted runs that overlap, and more than a few k-d runs, are merged with the memory of the largest, since a query
+    /// would read each.
     pub fn finish(mut self, row_ids: RowIdSet) -> Result<Segment> {
         self.write_run()?;
         self.store_blocks()?;

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
@@ -19,11 +19,12 @@ use restow_types::{
     ColumnStatistics, ContainerId, InjectedBug, KeyAxis, KeyCell, PartitionSize, Result, RowIdSet, Statistics,
 };
 
+use crate::block_tree::merge_statistics;
 use crate::merge::{
-    MIN_GROWTH_FACTOR, MergeInput, choose_merge, choose_paid_merge, sample_keys, write_merged_segment,
+    MIN_GROWTH_FACTOR, MergeInput, choose_merge, choose_paid_merge, sample_rows, write_merged_segment,
 };
 use crate::tail::{MIN_TAIL_BATCH_BYTES, RowSlice, Tail};
-use crate::{IndexLayout, PartitionFingerprint, Segment, SegmentWriter};
+use crate::{IndexLayout, PartitionFingerprint, Segment, SegmentWriter, compute_keys};
 
 /// A tail that queries seldom read grows to a size in this range, which spares its rows the smallest merges. The
 /// largest flushes straight into a file.
@@ -39,9 +40,10 @@ const STRING_TEST_COST: usize = 4;
 /// Flushing a row, with the merges that an early flush adds, costs as much as this many tests of it. A tail is flushed
 /// once that would have saved its queries as much.
 const ROW_FLUSH_COST: usize = 512;
-/// Queries in a k-d order skip whole segments by their bounds, so larger ones gain only in a partition with hundreds.
+/// A query in a k-d order opens each segment of its period, so those grow to this decoded size, or to this share of the
+/// partition if that is more.
 const MAX_ORDERED_SEGMENT_BYTES: u64 = 32 << 20;
-const ORDERED_SEGMENT_DIVISOR: u64 = 256;
+const ORDERED_SEGMENT_DIVISOR: u64 = 4;
 /// A lookup reads one zone of each segment, so sorted segments grow to this many times a merge's memory, or to this
 /// share of the partition if that is more. A segment keeps up to half its size in expired rows.
 const SORTED_SEGMENT_MEMORY_FACTOR: u64 = 16;
@@ -112,6 +114,11 @@ impl PartitionContents {
         used.find_map(|segment| Some(segment.row_ids.iter_container_ranges().next()?.0))
     }
 
+    /// Returns whether a read of a segment has failed.
+    pub fn has_reported_segment(&self) -> bool {
+        self.segments.iter().any(|segment| segment.blocks.is_corrupt.load(Ordering::Relaxed))
+    }
+
     pub fn measure_size(&self) -> PartitionSize {
         let blocks = || self.segments.iter().map(|segment| &segment.blocks);
         PartitionSize {
@@ -150,11 +157,7 @@ impl PartitionContents {
             Some((old, statistics)) if old.iter().zip(group).all(|(left, right)| left.is_same_as(right)) => {
                 statistics.clone()
             }
-            _ => {
-                let mut statistics = Statistics::default();
-                group.iter().for_each(|segment| statistics.merge(&segment.blocks.statistics));
-                Arc::new(statistics)
-            }
+            _ => Arc::new(merge_statistics(group.iter().map(|segment| &segment.blocks.statistics))),
         };
         self.group_statistics = segments.chunks_exact(SEGMENT_GROUP_LENGTH).map(describe_group).collect();
         self.segments = segments.into();
@@ -169,6 +172,7 @@ pub struct PartitionStore {
     inherited_fingerprints: Mutex<Vec<(PartitionFingerprint, RowIdSet)>>,
     directory: PathBuf,
     contents: Mutex<Arc<PartitionContents>>,
+    needs_full_check: AtomicBool,
     /// Held during a flush, which alone removes rows from the tail.
     flush_lock: Mutex<()>,
     /// The tests of rows that a flush would have spared the queries since the last one.
@@ -193,6 +197,7 @@ impl PartitionStore {
             inherited_fingerprints: Mutex::default(),
             directory,
             contents: Mutex::default(),
+            needs_full_check: AtomicBool::new(false),
             flush_lock: Mutex::default(),
             tail_query_cost: AtomicUsize::new(0),
             tail_growth_time: Mutex::default(),
@@ -298,12 +303,18 @@ impl PartitionStore {
         segments.iter().for_each(Segment::delete_file);
     }
 
-    /// Discards the segments of which a read has failed, and returns their number. If there is none, it reads all.
+    /// Makes the next [`Self::remove_reported_segments`] read every block, for corruption that no read has reported.
+    pub fn request_full_check(&self) {
+        self.needs_full_check.store(true, Ordering::Relaxed);
+    }
+
+    /// Discards the segments of which a read has failed, and returns their number.
     pub fn remove_reported_segments(&self) -> usize {
         let mut segments = self.get_contents().segments.to_vec();
         segments.retain(|segment| segment.blocks.is_corrupt.load(Ordering::Relaxed));
         self.remove_segments(&segments);
-        if segments.is_empty() { self.remove_corrupt_segments() } else { segments.len() }
+        let needs_full_check = self.needs_full_check.swap(false, Ordering::Relaxed);
+        segments.len() + if needs_full_check { self.remove_corrupt_segments() } else { 0 }
     }
 
     /// Reads every block, discards the segments that are corrupt, and returns their number.
@@ -323,7 +334,10 @@ impl PartitionStore {
     pub fn sample_keys(&self, row_count: u64) -> Result<Vec<Vec<i64>>> {
         let contents = self.get_contents();
         let segments = [contents.get_segments(), &[self.encode_tail(&contents)?]].concat();
-        sample_keys(&segments, &self.layout.axes, row_count)
+        let IndexLayout { axes, columns, .. } = &*self.layout;
+        let columns = axes.iter().map(|axis| Ok(columns[self.layout.find_position(axis.column)?].clone()));
+        let sample = sample_rows(&segments, &columns.collect::<Result<Vec<_>>>()?, row_count)?;
+        axes.iter().zip(sample.columns()).map(|(axis, values)| compute_keys(*axis, values)).collect()
     }
 
     /// Returns the tail of `contents` as a segment.
@@ -415,8 +429,10 @@ impl PartitionStore {
     pub fn choose_merge(&self, sizes: Range<u64>) -> Option<Vec<Segment>> {
         let mut segments = self.get_contents().segments.to_vec();
         let total_bytes: u64 = segments.iter().map(|segment| segment.blocks.decoded_bytes).sum();
+        let max_ordered_bytes = MAX_ORDERED_SEGMENT_BYTES.max(total_bytes / ORDERED_SEGMENT_DIVISOR);
         let max_bytes = match self.layout.order {
-            Some(_) => sizes.end.min(MAX_ORDERED_SEGMENT_BYTES.max(total_bytes / ORDERED_SEGMENT_DIVISOR)),
+            Some(_) if sizes.start > 0 => max_ordered_bytes,
+            Some(_) => sizes.end.min(max_ordered_bytes),
             None if sizes.start > 0 => {
                 (sizes.end * SORTED_SEGMENT_MEMORY_FACTOR).max(total_bytes / SORTED_SEGMENT_DIVISOR)
             }

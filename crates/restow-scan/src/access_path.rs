@@ -57,19 +57,51 @@ pub(crate) fn plan_container(
     row_limit: Option<&Predicate>,
     cache: &ScanCache,
 ) -> Result<ContainerPlan> {
-    // Finding a summary would cost more than it saves.
-    if let [block] = &target.manifest.blocks[..]
-        && let Some(data) = block.as_data()
-    {
-        let bounds = RowSetBounds::for_block(target.container, data);
-        let mut plan = ContainerPlan::default();
-        if !scan.use_pruning || scan.predicates.iter().chain(row_limit).all(|it| it.may_match(&bounds)) {
-            plan.steps.push(Step { position: 0, path: AccessPath::Scan });
-        } else {
-            plan.statistics.blocks_pruned = 1;
-        }
-        return Ok(plan);
+    // Finding the summary of one block would cost more than it saves.
+    let only_block =
+        matches!(&target.manifest.blocks[..], [block] if block.as_data().is_some()).then_some(&[0][..]);
+    let mut plan = match target.possible_blocks.or(only_block) {
+        Some(positions) => plan_listed_blocks(scan, target, row_limit, positions),
+        None => plan_all_blocks(scan, target, row_limit, cache)?,
+    };
+    if let Some(top_k) = scan.get_prunable_top_k() {
+        plan.steps.sort_by_cached_key(|step| {
+            let block = &target.manifest.blocks[step.position];
+            let column = top_k.get_first_column();
+            let Some(data) = block.as_data() else {
+                return Some(top_k.rank_statistics(&*block.get_statistics()?.get_column(column)?));
+            };
+            let bounds = RowSetBounds::for_block(target.container, data);
+            Some(bounds.visit_column(column, |statistics| top_k.rank_statistics(statistics)))
+        });
     }
+    Ok(plan)
+}
+
+fn plan_listed_blocks(
+    scan: &CompiledScan,
+    target: &ScanTarget,
+    row_limit: Option<&Predicate>,
+    positions: &[u32],
+) -> ContainerPlan {
+    let may_match = |position: &usize| {
+        target.manifest.blocks[*position].as_data().is_some_and(|data| {
+            let bounds = RowSetBounds::for_block(target.container, data);
+            !scan.use_pruning || scan.predicates.iter().chain(row_limit).all(|it| it.may_match(&bounds))
+        })
+    };
+    let positions = positions.iter().map(|position| *position as usize).filter(may_match);
+    let steps = Vec::from_iter(positions.map(|position| Step { position, path: AccessPath::Scan }));
+    let blocks_pruned = (target.manifest.blocks.len() - steps.len()) as u64;
+    ContainerPlan { steps, statistics: ScanStatistics { blocks_pruned, ..ScanStatistics::default() } }
+}
+
+fn plan_all_blocks(
+    scan: &CompiledScan,
+    target: &ScanTarget,
+    row_limit: Option<&Predicate>,
+    cache: &ScanCache,
+) -> Result<ContainerPlan> {
     let summary = cache.get_summary(target.manifest);
     let mut planner = Planner {
         scan,
@@ -92,17 +124,6 @@ pub(crate) fn plan_container(
         read_block_count += 1;
     }
     plan.statistics.blocks_pruned = (summary.data_block_count - read_block_count) as u64;
-    if let Some(top_k) = scan.get_prunable_top_k() {
-        plan.steps.sort_by_cached_key(|step| {
-            let block = &target.manifest.blocks[step.position];
-            let column = top_k.get_first_column();
-            let Some(data) = block.as_data() else {
-                return Some(top_k.rank_statistics(&*block.get_statistics()?.get_column(column)?));
-            };
-            let bounds = RowSetBounds::for_block(target.container, data);
-            Some(bounds.visit_column(column, |statistics| top_k.rank_statistics(statistics)))
-        });
-    }
     Ok(plan)
 }
 

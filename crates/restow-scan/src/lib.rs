@@ -26,6 +26,7 @@ mod partial_cache;
 mod plan;
 mod predicate;
 mod query_shape;
+mod read_ahead;
 mod region;
 mod row_builder;
 mod scanner;

@@ -26,6 +26,8 @@ pub struct ScanTarget<'a> {
     pub visible_row_ids: Option<&'a RowIdSet>,
     /// Those of the values that the filter allows in a column which the target can have. They prune more zones.
     pub possible_keys: Option<(ColumnId, &'a [Value])>,
+    /// The ascending positions in `manifest` of the only blocks that can match. They are data blocks, read without an index.
+    pub possible_blocks: Option<&'a [u32]>,
 }
 
 impl<'a> ScanTarget<'a> {
@@ -46,6 +48,7 @@ impl<'a> ScanTarget<'a> {
             row_count_limit: None,
             visible_row_ids: None,
             possible_keys: None,
+            possible_blocks: None,
         }
     }
 

@@ -201,7 +201,7 @@ impl CompiledScan {
         Ok(position.map(|it| ScanCursor { step_index: 0, zone_index: it as u32, row_index: page.row_index }))
     }
 
-    fn create_key_predicate(&self, target: &ScanTarget) -> Result<Option<Predicate>> {
+    pub(crate) fn create_key_predicate(&self, target: &ScanTarget) -> Result<Option<Predicate>> {
         let Some((column, keys)) = target.possible_keys else { return Ok(None) };
         let mut tests = self.predicates.iter().filter_map(Predicate::as_test);
         let Some(test) = tests.find(|test| test.column == column) else { return Ok(None) };

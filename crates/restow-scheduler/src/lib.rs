@@ -18,7 +18,7 @@ pub use fair_queue::{JobCounts, Owner};
 pub use load_config::{
     AdmissionConfig, HedgeConfig, LoadConfig, RoutingConfig, ThrottleConfig, WriteBudgetConfig,
 };
-pub use pool::{Backlog, JobOptions, WorkerPool};
+pub use pool::{Backlog, JobOptions, WorkerPool, set_thread_blocked};
 pub use priority::{
     Priority, estimate_thread_cpu_time, get_core_count, read_thread_cpu_time, shorten_time_slice,
 };

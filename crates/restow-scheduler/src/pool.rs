@@ -1,6 +1,6 @@
 //! Threads of one priority with a bounded, fair queue.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -26,6 +26,7 @@ const IDLE_EXIT_DELAY: Duration = Duration::from_secs(if cfg!(test) { 1 } else {
 
 thread_local! {
     static HAS_LOW_PRIORITY: Cell<bool> = const { Cell::new(false) };
+    static CURRENT_POOL: OnceCell<Arc<Shared>> = const { OnceCell::new() };
 }
 
 type Job = Box<dyn FnOnce() + Send>;
@@ -56,13 +57,42 @@ struct State {
     idle_threads: Vec<Arc<Condvar>>,
     /// The threads that were taken from `idle_threads`, and have not run since.
     waking_thread_count: usize,
+    /// The running jobs that are between two calls of [`set_thread_blocked`].
+    blocked_count: usize,
+    config: PoolConfig,
     is_closed: bool,
 }
 
+#[derive(Clone, Copy)]
+struct PoolConfig {
+    name: &'static str,
+    priority: Priority,
+    max_thread_count: usize,
+    max_blocked_count: usize,
+    set_up_thread: fn(),
+}
+
 impl State {
-    /// Returns a thread that the caller must wake. While a job waits, some thread is waking or none is idle.
+    /// Returns the number of running jobs from which on no other starts.
+    fn get_job_limit(&self) -> usize {
+        self.config.max_thread_count + self.blocked_count.min(self.config.max_blocked_count)
+    }
+
+    fn needs_thread(&self, job_count: usize) -> bool {
+        self.thread_count < job_count.min(self.get_job_limit())
+    }
+
+    fn count_startable_jobs(&self) -> usize {
+        self.queue.waiting_count.min(self.get_job_limit().saturating_sub(self.queue.running_count))
+    }
+
+    fn estimate_delay(&self, job_count: usize) -> Duration {
+        self.queue.mean_duration * job_count as u32 / self.get_job_limit() as u32
+    }
+
+    /// Returns a thread that the caller must wake. While a job can start, some thread is waking or none is idle.
     fn take_idle_thread(&mut self) -> Option<Arc<Condvar>> {
-        let is_needed = self.waking_thread_count < self.queue.waiting_count.min(MAX_WAKING_THREAD_COUNT);
+        let is_needed = self.waking_thread_count < self.count_startable_jobs().min(MAX_WAKING_THREAD_COUNT);
         let wakeup = self.idle_threads.pop_if(|_| is_needed)?;
         self.waking_thread_count += 1;
         Some(wakeup)
@@ -75,10 +105,8 @@ struct Shared {
 
 /// Threads start when they are needed, and end when they have long been idle or the pool is dropped.
 pub struct WorkerPool {
-    name: &'static str,
-    priority: Priority,
-    max_thread_count: usize,
-    set_up_thread: fn(),
+    /// A copy of that in `shared`, which needs no lock.
+    config: PoolConfig,
     shared: Arc<Shared>,
 }
 
@@ -93,26 +121,42 @@ impl Drop for CancelGuard<'_> {
 
 impl WorkerPool {
     pub fn new(name: &'static str, priority: Priority, max_thread_count: usize) -> Self {
+        let max_thread_count = max_thread_count.max(1);
+        Self::from_config(PoolConfig {
+            name,
+            priority,
+            max_thread_count,
+            max_blocked_count: 0,
+            set_up_thread: || {},
+        })
+    }
+
+    fn from_config(config: PoolConfig) -> Self {
         let state = State {
             queue: FairQueue::new(),
             arrival_count: 0,
             thread_count: 0,
             idle_threads: Vec::new(),
             waking_thread_count: 0,
+            blocked_count: 0,
+            config,
             is_closed: false,
         };
-        let shared = Arc::new(Shared { state: Mutex::new(state) });
-        Self { name, priority, max_thread_count: max_thread_count.max(1), set_up_thread: || {}, shared }
+        Self { config, shared: Arc::new(Shared { state: Mutex::new(state) }) }
     }
 
     /// Makes each thread call `set_up_thread` before its first job.
-    pub fn with_thread_setup(mut self, set_up_thread: fn()) -> Self {
-        self.set_up_thread = set_up_thread;
-        self
+    pub fn with_thread_setup(self, set_up_thread: fn()) -> Self {
+        Self::from_config(PoolConfig { set_up_thread, ..self.config })
+    }
+
+    /// Lets up to `max_blocked_count` jobs that have called [`set_thread_blocked`] run beside the other ones.
+    pub fn with_blocked_threads(self, max_blocked_count: usize) -> Self {
+        Self::from_config(PoolConfig { max_blocked_count, ..self.config })
     }
 
     pub fn get_max_thread_count(&self) -> usize {
-        self.max_thread_count
+        self.config.max_thread_count
     }
 
     pub fn get_backlog(&self, owner: &Owner) -> Backlog {
@@ -121,8 +165,8 @@ impl WorkerPool {
         // Each other flow runs at most one job for each of the owner's.
         let user_job_count = jobs.of_user.min((jobs.of_connection + 1) * jobs.connection_count);
         let earlier_count = jobs.total.min((user_job_count + 1) * jobs.user_count);
-        let waiting_count = (earlier_count + 1).saturating_sub(self.max_thread_count);
-        Backlog { jobs, owner_delay: self.estimate_delay(&state, waiting_count) }
+        let waiting_count = (earlier_count + 1).saturating_sub(state.get_job_limit());
+        Backlog { jobs, owner_delay: state.estimate_delay(waiting_count) }
     }
 
     pub fn count_waiting_jobs(&self) -> usize {
@@ -132,11 +176,7 @@ impl WorkerPool {
     /// Returns the time until every job that waits now has started.
     pub fn estimate_total_delay(&self) -> Duration {
         let state = self.shared.state.lock();
-        self.estimate_delay(&state, state.queue.waiting_count)
-    }
-
-    fn estimate_delay(&self, state: &State, job_count: usize) -> Duration {
-        state.queue.mean_duration * job_count as u32 / self.max_thread_count as u32
+        state.estimate_delay(state.queue.waiting_count)
     }
 
     /// Runs the node's or the client's own `job`.
@@ -154,7 +194,7 @@ impl WorkerPool {
         job: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (sender, receiver) = oneshot::channel();
-        let name = self.name;
+        let name = self.config.name;
         let deadline = options.deadline;
         let run_unless_late = move || match deadline {
             Some(deadline) if Instant::now() >= deadline => {
@@ -163,7 +203,7 @@ impl WorkerPool {
             _ => job(),
         };
         // A background thread can wait long for a core, and must not hold a connection's stream meanwhile.
-        let may_continue = self.priority != Priority::Background;
+        let may_continue = self.config.priority != Priority::Background;
         let run_and_deliver = move || {
             let result = run_unless_late();
             let deliver = || drop(sender.send(result));
@@ -183,10 +223,10 @@ impl WorkerPool {
         if jobs.of_user + jobs.of_connection >= QUEUE_CAPACITY - jobs.total {
             return Err(Error::overloaded(format!(
                 "the {} queue has {} jobs; retry later",
-                self.name, jobs.total
+                self.config.name, jobs.total
             )));
         }
-        if jobs.total >= state.thread_count && state.thread_count < self.max_thread_count {
+        if state.needs_thread(jobs.total + 1) {
             match self.spawn_thread() {
                 Ok(()) => state.thread_count += 1,
                 Err(error) if state.thread_count == 0 => return Err(error),
@@ -203,22 +243,9 @@ impl WorkerPool {
     }
 
     fn spawn_thread(&self) -> Result<()> {
-        let name = self.name;
-        let priority = self.priority;
-        let set_up_thread = self.set_up_thread;
         let shared = self.shared.clone();
-        let run_thread = move || {
-            HAS_LOW_PRIORITY.set(priority != Priority::Normal);
-            priority.apply_to_current_thread();
-            set_up_thread();
-            run_jobs(&shared);
-        };
-        let spawn_thread = move || {
-            let thread = std::thread::Builder::new().name(name.to_owned()).spawn(run_thread);
-            thread
-                .map(drop)
-                .map_err(|error| Error::overloaded(format!("cannot start a {name} thread: {error}")))
-        };
+        let config = self.config;
+        let spawn_thread = move || start_thread(shared, config, config.priority);
         // A thread inherits its creator's priority, and cannot raise it.
         let Some(runtime) = Handle::try_current().ok().filter(|_| HAS_LOW_PRIORITY.get()) else {
             return spawn_thread();
@@ -238,12 +265,48 @@ impl Drop for WorkerPool {
     }
 }
 
+/// `added_priority` is relative to that of the calling thread.
+fn start_thread(shared: Arc<Shared>, config: PoolConfig, added_priority: Priority) -> Result<()> {
+    let run_thread = move || {
+        HAS_LOW_PRIORITY.set(config.priority != Priority::Normal);
+        added_priority.apply_to_current_thread();
+        (config.set_up_thread)();
+        CURRENT_POOL.with(|pool| run_jobs(pool.get_or_init(|| shared)));
+    };
+    let thread = std::thread::Builder::new().name(config.name.to_owned()).spawn(run_thread);
+    thread
+        .map(drop)
+        .map_err(|error| Error::overloaded(format!("cannot start a {} thread: {error}", config.name)))
+}
+
+/// Tells the pool of the calling thread, if it has one, that its job starts or stops waiting for something other than
+/// a core. Another job can start meanwhile. Each call with true is followed by one with false.
+pub fn set_thread_blocked(is_blocked: bool) {
+    let Some(shared) = CURRENT_POOL.with(|pool| pool.get().cloned()) else { return };
+    let mut state = shared.state.lock();
+    if !is_blocked {
+        state.blocked_count -= 1;
+        return;
+    }
+    state.blocked_count += 1;
+    // The new thread inherits this one's priority. If it cannot start, the jobs wait for the running ones.
+    if state.needs_thread(state.queue.running_count + state.queue.waiting_count)
+        && start_thread(shared.clone(), state.config, Priority::Normal).is_ok()
+    {
+        state.thread_count += 1;
+    }
+    let idle_thread = state.take_idle_thread();
+    drop(state);
+    idle_thread.inspect(|wakeup| _ = wakeup.notify_one());
+}
+
 fn run_jobs(shared: &Shared) {
     let mut state = shared.state.lock();
     let wakeup = Arc::new(Condvar::new());
     let mut has_released_memory = false;
     while !state.is_closed {
-        let Some((job, started_job)) = state.queue.start_job() else {
+        let next_job = if state.count_startable_jobs() > 0 { state.queue.start_job() } else { None };
+        let Some((job, started_job)) = next_job else {
             if !has_released_memory {
                 if !wait_for_job(&mut state, &wakeup, false, IDLE_RELEASE_DELAY) {
                     MutexGuard::unlocked(&mut state, restow_allocator::release_thread_memory);
@@ -338,6 +401,39 @@ mod tests {
                 pool.run_job(move || Ok(barrier.wait().is_leader()))
             });
             assert_eq!(join_all(calls).await.into_iter().filter(|it| *it == Ok(true)).count(), 1);
+        }
+    }
+
+    #[tokio::test]
+    async fn blocked_jobs_let_others_start_up_to_their_limit() {
+        let pool = WorkerPool::new("test", Priority::Low, 1).with_blocked_threads(3);
+        let peak_count = Arc::new(Mutex::new((0, 0)));
+        let run_jobs = async |is_blocked: bool| {
+            // It opens only once that many jobs run at the same time.
+            let barrier = Arc::new(Barrier::new(if is_blocked { 4 } else { 1 }));
+            let calls = (0..40).map(|_| {
+                let barrier = barrier.clone();
+                let counts = peak_count.clone();
+                pool.run_job(move || {
+                    let count_job = |change: i32| {
+                        let (running_count, max_count) = &mut *counts.lock();
+                        *running_count += change;
+                        *max_count = (*running_count).max(*max_count);
+                    };
+                    count_job(1);
+                    is_blocked.then(|| set_thread_blocked(true));
+                    barrier.wait();
+                    std::thread::sleep(Duration::from_micros(200));
+                    is_blocked.then(|| set_thread_blocked(false));
+                    count_job(-1);
+                    Ok(())
+                })
+            });
+            assert!(join_all(calls).await.iter().all(Result::is_ok));
+            std::mem::take(&mut *peak_count.lock()).1
+        };
+        for is_blocked in [true, false, true] {
+            assert_eq!(run_jobs(is_blocked).await, if is_blocked { 4 } else { 1 });
         }
     }
 

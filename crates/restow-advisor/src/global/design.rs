@@ -203,8 +203,31 @@ fn choose_columns(queries: &[Arc<QueryShape>]) -> Vec<ColumnId> {
     counts.into_keys().collect()
 }
 
+/// Returns `None` for NaN too, which follows all numbers.
+fn convert_number(value: &Value) -> Option<f64> {
+    match value {
+        Value::Int(value) => Some(*value as f64),
+        Value::UInt(value) => Some(*value as f64),
+        Value::Decimal(value) => Some(*value as f64),
+        Value::Float(value) => Some(*value).filter(|value| !value.is_nan()),
+        Value::Boolean(_) | Value::Bytes(_) => None,
+    }
+}
+
+/// Returns the power of two that is nearest to the width of a range of numbers, if it has both ends.
+fn measure_window(start: &Bound<Value>, end: &Bound<Value>) -> Option<f64> {
+    let (Bound::Included(start) | Bound::Excluded(start), Bound::Included(end) | Bound::Excluded(end)) =
+        (start, end)
+    else {
+        return None;
+    };
+    Some((convert_number(end)? - convert_number(start)?).log2().round().exp2())
+        .filter(|width| width.is_normal())
+}
+
 /// Returns an order for queries like those of `class`. Every reader receives it, so each test is replaced by a range
-/// between sampled values, at a random position, that passes about as many rows.
+/// between sampled values, at a random position. It is about as wide as a window of numbers, which keeps the shape of
+/// a box, and passes about as many rows as any other test.
 fn create_order(class: &FanOutClass, sample: &TableSample, random: &mut impl Rng) -> Result<KdTreeLayout> {
     let mut sorted_columns = BTreeMap::new();
     for (column, array) in sample.iter().take(MAX_KD_TREE_COLUMNS) {
@@ -225,10 +248,23 @@ fn create_order(class: &FanOutClass, sample: &TableSample, random: &mut impl Rng
             Bound::Unbounded => unbounded_rank,
         };
         let (start, end) = test.ranges.first()?;
-        let width = find_rank(end, values.len()).saturating_sub(find_rank(start, 0));
-        let width = (1 << width.max(1).ilog2()).min(values.len() - 1);
-        let first = random.random_range(0..values.len() - width);
-        let range = (Bound::Included(values[first].clone()), Bound::Included(values[first + width].clone()));
+        let (first, last) = match measure_window(start, end) {
+            Some(width) => {
+                let get_number = |value: &Value| convert_number(value).unwrap_or(f64::INFINITY);
+                let max_start = get_number(values.last()?) - width;
+                let first =
+                    random.random_range(0..values.partition_point(|it| get_number(it) <= max_start).max(1));
+                let max_end = get_number(&values[first]) + width;
+                (first, values.partition_point(|it| get_number(it) <= max_end).max(first + 1) - 1)
+            }
+            None => {
+                let width = find_rank(end, values.len()).saturating_sub(find_rank(start, 0));
+                let width = (1 << width.max(1).ilog2()).min(values.len() - 1);
+                let first = random.random_range(0..values.len() - width);
+                (first, first + width)
+            }
+        };
+        let range = (Bound::Included(values[first].clone()), Bound::Included(values[last].clone()));
         Some(RangeTest { column: test.column, ranges: vec![range] })
     };
     let queries = class.examples.iter().step_by(class.examples.len().div_ceil(MAX_ORDER_PREDICATES).max(1));

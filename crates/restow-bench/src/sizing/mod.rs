@@ -2,6 +2,7 @@
 
 mod append_ids;
 mod full_container;
+mod full_partition;
 mod idle_node;
 pub(crate) mod process;
 mod simulated_cluster;
@@ -18,6 +19,8 @@ pub enum Command {
     IdleNode(idle_node::Options),
     /// Measure the memory, the start and the repair of one large container
     FullContainer(full_container::Options),
+    /// Measure the queries, the start and the copy of partitions that have as many blocks as those of a full node
+    FullPartition(full_partition::Options),
     /// Measure appends, seals, memory and repair with millions of append ids in the retry period
     AppendIds(append_ids::Options),
 }
@@ -29,6 +32,7 @@ pub async fn run_benchmark(command: Command) -> Result<Vec<String>> {
         Command::IdleNode(options) => idle_node::run_benchmark(options).await,
         Command::AppendIds(options) => append_ids::run_benchmark(options).await,
         Command::FullContainer(options) => full_container::run_benchmark(options).await,
+        Command::FullPartition(options) => full_partition::run_benchmark(options).await,
     }
 }
 

@@ -36,3 +36,9 @@ async fn a_container_is_filled_and_copied() {
         run_sizing("full-container --size 1MB --append-rows 20000", &["--restow-binary", BINARY]).await;
     assert!(report.contains("copy: "), "{report}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn partitions_with_many_blocks_are_queried_and_copied() {
+    let report = run_sizing("full-partition --blocks 9000", &["--restow-binary", BINARY]).await;
+    assert!(report.contains("copy: "), "{report}");
+}

@@ -5,14 +5,13 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::time::Instant;
 
 use restow_types::DiskFault;
 use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
 
 use super::RunningReads;
-use super::read_scheduler::record_disk_read;
+use super::read_scheduler::track_disk_read;
 
 pub(super) trait Device: Send + Sync {
     /// Reads exactly `range`. The caller has bounded its length.
@@ -67,16 +66,18 @@ impl Device for File {
         let length = (range.end - range.start) as usize;
         let mut bytes = Vec::with_capacity(length);
         let is_cached = read_cached_pages(self, &mut bytes, range.start..range.end);
-        let start_time = (!is_cached).then(Instant::now);
-        while bytes.len() < length {
-            let offset = range.start + bytes.len() as u64;
-            match rustix::io::pread(self, spare_capacity(&mut bytes), offset) {
-                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
-                Ok(_) | Err(Errno::INTR) => {}
-                Err(error) => return Err(error.into()),
+        let mut read_remainder = || -> io::Result<()> {
+            while bytes.len() < length {
+                let offset = range.start + bytes.len() as u64;
+                match rustix::io::pread(self, spare_capacity(&mut bytes), offset) {
+                    Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                    Ok(_) | Err(Errno::INTR) => {}
+                    Err(error) => return Err(error.into()),
+                }
             }
-        }
-        start_time.inspect(|time| record_disk_read(length as u64, *time));
+            Ok(())
+        };
+        if is_cached { read_remainder() } else { track_disk_read(length as u64, read_remainder) }?;
         bytes.truncate(length);
         Ok(bytes)
     }

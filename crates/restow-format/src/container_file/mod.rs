@@ -43,7 +43,7 @@ use self::layout::{
     Extent, ExtentChange, JournalRecord, MetadataBlock, RECORD_BYTES, Root, encode_header, encode_record,
 };
 use self::linked_file::{LinkedFile, replace_file};
-pub use self::read_scheduler::{lower_thread_read_priority, read_thread_disk_time};
+pub use self::read_scheduler::{lower_thread_read_priority, read_thread_disk_time, set_disk_wait_listener};
 pub use self::running_reads::RunningReads;
 use self::stored_block::CorruptionListener;
 pub use self::stored_block::StoredBlock;

@@ -14,6 +14,8 @@ use parking_lot::Mutex;
 pub(super) const MAX_PACED_READ_BYTES: u64 = 256 << 10;
 /// A request takes the disk as long as this many bytes do.
 const MIN_CHARGED_BYTES: u64 = 40 << 10;
+/// Copying a gap of this size costs about as much as a second system call.
+const MAX_COPIED_GAP_BYTES: u64 = 4096;
 /// In bytes a second. Background work goes on at the least rate, even if queries alone saturate the disk.
 const INITIAL_RATE: f64 = 64e6;
 const MIN_RATE: f64 = 8e6;
@@ -31,6 +33,7 @@ static PACER: Mutex<ReadPacer> = Mutex::new(ReadPacer::new());
 
 thread_local! {
     static IS_BACKGROUND: Cell<bool> = const { Cell::new(false) };
+    static WAIT_LISTENER: Cell<fn(bool)> = const { Cell::new(|_| {}) };
     static DISK_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
@@ -44,13 +47,31 @@ pub fn read_thread_disk_time() -> Duration {
     DISK_TIME.get()
 }
 
-pub(super) fn record_disk_read(byte_count: u64, start_time: Instant) {
+/// Makes the calling thread call `listener` with true before each such wait, and with false after it.
+pub fn set_disk_wait_listener(listener: fn(bool)) {
+    WAIT_LISTENER.set(listener);
+}
+
+/// Runs `read`, which waits for the disk to deliver `byte_count` bytes.
+pub(super) fn track_disk_read<T>(byte_count: u64, read: impl FnOnce() -> T) -> T {
+    WAIT_LISTENER.get()(true);
+    let start_time = Instant::now();
+    let result = read();
     let now = Instant::now();
+    WAIT_LISTENER.get()(false);
     DISK_TIME.set(DISK_TIME.get() + (now - start_time));
     match IS_BACKGROUND.get() {
         true => PACER.lock().record_background_read(byte_count, now),
         false => PACER.lock().record_query_read(now - start_time, now),
     }
+    result
+}
+
+/// Returns the longest gap between two ranges that the calling thread reads with one system call.
+///
+/// A query has submitted its reads in advance, so only copying counts. A paced thread submits none, and pays for each.
+pub(super) fn get_max_coalesced_gap() -> u64 {
+    if IS_BACKGROUND.get() { MIN_CHARGED_BYTES } else { MAX_COPIED_GAP_BYTES }
 }
 
 /// Returns when the calling thread may read next, or `None` if it is not paced.

@@ -7,15 +7,13 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use restow_types::{BlockId, Error, Result};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::device::Device;
 use super::layout::Extent;
-use super::read_scheduler::{MAX_PACED_READ_BYTES, find_read_time};
+use super::read_scheduler::{MAX_PACED_READ_BYTES, find_read_time, get_max_coalesced_gap};
 use crate::BlockSource;
-
-/// Copying a gap of this size costs about as much as a second system call.
-const MAX_COALESCED_GAP_BYTES: u64 = 4096;
 
 pub(super) type CorruptionListener = Arc<OnceLock<Box<dyn Fn(BlockId) + Send + Sync>>>;
 
@@ -106,17 +104,21 @@ impl BlockSource for StoredBlock {
                 self.id, self.extent.length
             )));
         }
-        let is_near = |left: &Range<u64>, right: &Range<u64>| {
-            (left.end..=left.end + MAX_COALESCED_GAP_BYTES).contains(&right.start)
+        // The columns of a striped block are interleaved.
+        let mut order = SmallVec::<[usize; 16]>::from_iter(0..ranges.len());
+        order.sort_by_key(|index| ranges[*index].start);
+        let max_gap = get_max_coalesced_gap();
+        let is_near = |left: &usize, right: &usize| {
+            (ranges[*left].end..=ranges[*left].end + max_gap).contains(&ranges[*right].start)
         };
-        let mut results = Vec::with_capacity(ranges.len());
-        for group in ranges.chunk_by(is_near) {
-            let start = group[0].start;
-            let bytes = self.read_range(start..group[group.len() - 1].end)?;
-            let slice_range = |range: &Range<u64>| {
-                bytes.slice((range.start - start) as usize..(range.end - start) as usize)
-            };
-            results.extend(group.iter().map(slice_range));
+        let mut results = vec![Bytes::new(); ranges.len()];
+        for group in order.chunk_by(is_near) {
+            let start = ranges[group[0]].start;
+            let bytes = self.read_range(start..ranges[group[group.len() - 1]].end)?;
+            for &index in group {
+                let range = &ranges[index];
+                results[index] = bytes.slice((range.start - start) as usize..(range.end - start) as usize);
+            }
         }
         Ok(results)
     }

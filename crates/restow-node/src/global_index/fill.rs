@@ -2,7 +2,7 @@
 //!
 //! A fill takes what it can from a copy that holds the cell, and the rest from the containers (`build`).
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
@@ -33,6 +33,9 @@ const MAX_AWAITED_ROWS: u64 = 1 << 23;
 const MAX_AWAITED_TIME: Duration = Duration::from_secs(5);
 const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A pass over the containers costs as much as copying every partition of the index, so a fill asks a donor that is up but
+/// fails for this long.
+const DONOR_RETRY_PERIOD: Duration = Duration::from_secs(5);
 /// A block has at most 24 MiB.
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -267,22 +270,32 @@ impl Fill {
         donors.retain(|(it, donor)| it.is_readable() && (it.id, *donor) != (copy.id, node.id));
         donors.shuffle(&mut rand::rng());
         donors.sort_by_key(|(_, donor)| (*donor != node.id, node.pool.is_suspected(*donor)));
-        for (partition, donor) in donors {
+        let deadline = Instant::now() + DONOR_RETRY_PERIOD;
+        let mut donors = VecDeque::from_iter(donors.into_iter().map(|donor| (donor, Instant::now())));
+        while let Some(((partition, donor), call_time)) = donors.pop_front() {
+            sleep_until(call_time.into()).await;
             let request =
                 ListSegments { table, lineage: self.state.outline.summary.lineage, partition: partition.id };
             let response = tokio::time::timeout(CALL_TIMEOUT, node.pool.call(donor, &request)).await;
             let mut has_added_rows = false;
+            let mut has_failed = !matches!(response, Ok(Ok(_)));
             for header in response.into_iter().flatten().flatten() {
                 let row_ids = header.row_ids.to_intersection(&self.row_ids);
                 let row_ids = row_ids.to_difference(copy.store.get_contents().get_coverage());
-                // A segment that the donor has just merged is found by the next fill.
-                has_added_rows |= !row_ids.is_empty()
-                    && self.copy_segment(copy, partition, donor, &header, row_ids).await.is_ok();
+                // The next listing has the rows of a segment that the donor has just merged.
+                if !row_ids.is_empty() {
+                    let is_copied = self.copy_segment(copy, partition, donor, &header, row_ids).await.is_ok();
+                    has_added_rows |= is_copied;
+                    has_failed |= !is_copied;
+                }
             }
             if has_added_rows {
                 return Ok(true);
             }
             self.check_writable(0)?;
+            if has_failed && !node.pool.is_suspected(donor) && Instant::now() < deadline {
+                donors.push_back(((partition, donor), Instant::now() + RETRY_DELAY));
+            }
         }
         Ok(false)
     }

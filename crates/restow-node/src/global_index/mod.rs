@@ -234,7 +234,6 @@ impl GlobalIndexService {
         let state =
             self.find_state(request.table).filter(|state| state.outline.summary.lineage == request.lineage);
         let copy = state.and_then(|state| state.copies.get(&request.partition).cloned());
-        let copy = copy.filter(|copy| copy.is_built());
         let copy = copy.ok_or_else(|| self.create_missing_copy_error(request.partition))?;
         Ok(copy.store.get_contents().get_segments().iter().map(|segment| segment.to_header()).collect())
     }

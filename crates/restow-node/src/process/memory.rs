@@ -13,6 +13,10 @@ const DEFAULT_DIVISOR: u64 = 2;
 const FALLBACK_MACHINE_BYTES: u64 = 8 << 30;
 /// Of the limit, for each thread of one pool. It covers the zones and the page that such a thread holds.
 const BYTES_PER_THREAD: u64 = 128 << 20;
+/// The same for a thread that waits for the disk, which is mostly for a few stripes of a selective query.
+const BYTES_PER_BLOCKED_THREAD: u64 = 32 << 20;
+/// With a few reads each, they fill the queue of any disk.
+const MAX_BLOCKED_THREAD_COUNT: u64 = 64;
 
 /// Each has a fixed share of the limit. The remaining quarter is for running jobs, replica state and code.
 #[derive(Clone, Copy, Debug)]
@@ -83,6 +87,11 @@ impl MemoryLimit {
     /// the disk does not stop a one-core node.
     pub fn limit_thread_count(self, thread_count: usize) -> usize {
         thread_count.min((self.0 / BYTES_PER_THREAD) as usize).max(2)
+    }
+
+    /// Returns how many scans may wait for the disk without keeping others from the cores.
+    pub fn get_blocked_thread_count(self) -> usize {
+        (self.0 / BYTES_PER_BLOCKED_THREAD).min(MAX_BLOCKED_THREAD_COUNT) as usize
     }
 }
 

@@ -7,7 +7,9 @@ use parking_lot::Mutex;
 use restow_protocol::messages::query::{LONG_SCAN_SERVICE_TIME, LongScanLoad};
 use restow_protocol::{ClusterConfig, is_connection_thread};
 use restow_scan::ScanPlan;
-use restow_scheduler::{AdmissionConfig, Backlog, JobCounts, Owner, Priority, WorkerPool, get_core_count};
+use restow_scheduler::{
+    AdmissionConfig, Backlog, JobCounts, Owner, Priority, WorkerPool, get_core_count, set_thread_blocked,
+};
 use restow_types::{Error, NodeId, Result, deserialize};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -48,10 +50,18 @@ pub(super) struct PageDemand<'a> {
 }
 
 impl ScanPools {
-    pub fn new(thread_count: usize, network_thread_count: usize, config: AdmissionConfig) -> Self {
+    /// Up to `blocked_thread_count` further interactive pages can wait for the disk.
+    pub fn new(
+        thread_count: usize,
+        blocked_thread_count: usize,
+        network_thread_count: usize,
+        config: AdmissionConfig,
+    ) -> Self {
         Self {
             light: WorkerPool::new("light scan", Priority::Normal, thread_count.div_ceil(4) + 1),
-            interactive: WorkerPool::new("scan", Priority::Low, thread_count),
+            interactive: WorkerPool::new("scan", Priority::Low, thread_count)
+                .with_blocked_threads(blocked_thread_count)
+                .with_thread_setup(|| restow_format::set_disk_wait_listener(set_thread_blocked)),
             long: WorkerPool::new("long scan", Priority::Background, thread_count)
                 .with_thread_setup(restow_format::lower_thread_read_priority),
             long_page_times: Mutex::default(),

@@ -96,7 +96,12 @@ impl QueryService {
             workload,
             read_cache: ReadCache::new(node.pool.clone()),
             scan_counts: RecentCounts::new(),
-            scans: ScanPools::new(thread_count, Handle::current().metrics().num_workers(), config.admission),
+            scans: ScanPools::new(
+                thread_count,
+                memory.get_blocked_thread_count(),
+                Handle::current().metrics().num_workers(),
+                config.admission,
+            ),
             raw_reads: WorkerPool::new("raw read", Priority::Normal, thread_count),
             responses: ResponseBudget::new(memory.get_share(MemoryUse::Responses)),
         })

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
+use restow_format::read_thread_disk_time;
 use restow_partition::{LookupKey, PartitionContents, Segment};
 use restow_protocol::Caller;
 use restow_protocol::messages::global_index::{MAX_PARTITION_RESULT_BYTES, ScanPartitions};
@@ -48,6 +49,8 @@ struct SegmentScan {
     cursor: ScanCursor,
     /// Those of a list of keys that pass the segment's filters.
     keys: Option<(ColumnId, Vec<Value>)>,
+    /// The ascending positions of the blocks that can match.
+    blocks: Vec<u32>,
 }
 
 pub(super) struct ScannedRows {
@@ -174,19 +177,27 @@ impl PartitionScan {
             }
         }));
         let targets = Vec::from_iter(self.segments.iter().map(
-            |SegmentScan { segment: Segment { row_ids, blocks }, cursor, keys }| ScanTarget {
-                cursor: *cursor,
-                possible_keys: keys.as_ref().map(|(column, keys)| (*column, &keys[..])),
-                visible_row_ids: get_visible_row_ids(row_ids),
-                ..ScanTarget::new(
-                    ContainerId(0),
-                    &blocks.manifest,
-                    thread.choose_store(blocks.store.as_ref()),
-                    &self.deleted_rows,
-                )
+            |SegmentScan { segment: Segment { row_ids, blocks }, cursor, keys, blocks: positions }| {
+                ScanTarget {
+                    cursor: *cursor,
+                    possible_blocks: Some(positions),
+                    possible_keys: keys.as_ref().map(|(column, keys)| (*column, &keys[..])),
+                    visible_row_ids: get_visible_row_ids(row_ids),
+                    ..ScanTarget::new(
+                        ContainerId(0),
+                        &blocks.manifest,
+                        thread.choose_store(blocks.store.as_ref()),
+                        &self.deleted_rows,
+                    )
+                }
             },
         ));
+        let start_disk_time = read_thread_disk_time();
+        if thread == PageThread::Dedicated && self.segments.iter().any(|it| it.segment.blocks.is_cold()) {
+            compiled.submit_reads(&targets, &service.cache)?;
+        }
         let page = compiled.scan_page_with_arrays(&tails, &targets, &service.cache, &options)?;
+        let has_waited_for_disk = read_thread_disk_time() > start_disk_time;
         for ((index, cursor), (scanned_count, _)) in self.tails.iter().zip(&page.target_row_counts) {
             if *scanned_count > 0 && *cursor == ScanCursor::default() {
                 let (copy, contents) = &self.copies[*index];
@@ -198,7 +209,7 @@ impl PartitionScan {
             self.segments.iter().zip(page.target_row_counts.iter().skip(tails.len()))
         {
             if *scanned_count > 0 && scan.cursor == ScanCursor::default() {
-                scan.segment.blocks.record_scan(now);
+                scan.segment.blocks.record_scan(now, has_waited_for_disk);
             }
         }
         let mut cursors = page.cursors.into_iter();
@@ -244,8 +255,9 @@ impl PartitionScan {
             if self.row_ids.overlaps_set(contents.get_tail_row_ids()) {
                 self.tails.push((index, ScanCursor::default()));
             }
+            let may_match = |it: &_| compiled.may_match_any(ContainerId(0)..=ContainerId::MAX, it);
             let segments = contents
-                .iter_matching_segments(|it| compiled.may_match_any(ContainerId(0)..=ContainerId::MAX, it))
+                .iter_matching_segments(may_match)
                 .filter(|it| it.blocks.manifest.row_count > 0 && self.row_ids.overlaps_set(&it.row_ids));
             let column = copy.store.layout.axes[0].column;
             let keys = LookupKey::list_keys(&copy.store.layout, &copy.store.cell, |id| {
@@ -253,16 +265,20 @@ impl PartitionScan {
             });
             let is_list = compiled.find_column_ranges(column).is_some_and(|ranges| ranges.len() > 1);
             for segment in segments {
-                let mut possible_keys =
-                    keys.iter().flatten().filter(|key| segment.blocks.may_contain(key)).peekable();
-                if keys.is_none() || possible_keys.peek().is_some() {
-                    let keys = (keys.is_some() && is_list)
-                        .then(|| (column, possible_keys.map(|key| key.value.clone()).collect()));
-                    self.segments.push(SegmentScan {
-                        segment: segment.clone(),
-                        cursor: ScanCursor::default(),
-                        keys,
-                    });
+                let mut blocks =
+                    if keys.is_some() { Vec::new() } else { segment.blocks.list_matching_blocks(may_match) };
+                let mut possible_keys = Vec::new();
+                for key in keys.iter().flatten() {
+                    let block_count = blocks.len();
+                    blocks.extend(segment.blocks.iter_key_blocks(key));
+                    possible_keys.extend((is_list && blocks.len() > block_count).then(|| key.value.clone()));
+                }
+                blocks.sort_unstable();
+                blocks.dedup();
+                if !blocks.is_empty() {
+                    let keys = (!possible_keys.is_empty()).then_some((column, possible_keys));
+                    let cursor = ScanCursor::default();
+                    self.segments.push(SegmentScan { segment: segment.clone(), cursor, keys, blocks });
                 }
             }
         }

@@ -87,7 +87,15 @@ impl QueryService {
         {
             uncovered_row_ids = request.skipped_row_ids.clone();
         }
-        let row_ids = view.row_ids.to_difference(&uncovered_row_ids);
+        if InjectedBug::HideUncoveredRows.is_active() {
+            uncovered_row_ids = request.skipped_row_ids.clone();
+        }
+        let mut row_ids = view.row_ids.to_difference(&uncovered_row_ids);
+        if InjectedBug::PartitionReadsExpiredRows.is_active() {
+            let first_id = state.snapshot.containers.iter().next().map_or(0, |it| it.definition.id.0);
+            row_ids =
+                row_ids.to_union(&RowIdSet::for_containers((0..first_id).map(restow_types::ContainerId)));
+        }
         if !uncovered_row_ids.is_empty() {
             if row_ids.is_empty() && copies.iter().any(|(copy, _)| !copy.is_built()) {
                 return Err(self.global_indexes.create_missing_copy_error(request.partitions[0]));
@@ -125,7 +133,13 @@ impl QueryService {
             Ok(Some(rows)) => rows,
             Ok(None) => return Ok((PartitionOutcome::TooLarge, Bytes::new())),
             Err(error) if error.kind == ErrorKind::Corruption => {
-                copies.iter().for_each(|(copy, _)| follower.report_corruption(copy));
+                let has_failed_read = copies.iter().any(|(_, contents)| contents.has_reported_segment());
+                for (copy, _) in &copies {
+                    if !has_failed_read {
+                        copy.store.request_full_check();
+                    }
+                    follower.report_corruption(copy);
+                }
                 return Err(error.with_kind(ErrorKind::Unavailable));
             }
             Err(error) => return Err(error),

@@ -52,7 +52,12 @@ fn add_segments(store: &PartitionStore, segment_count: i64, row_count: i64) {
 fn count_segments_with_key(store: &PartitionStore, key: i64) -> usize {
     let ranges = [(Included(Value::Int(key)), Included(Value::Int(key)))];
     let keys = LookupKey::list_keys(&store.layout, &store.cell, |_| Some(&ranges[..])).unwrap();
-    store.get_contents().get_segments().iter().filter(|segment| segment.blocks.may_contain(&keys[0])).count()
+    store
+        .get_contents()
+        .get_segments()
+        .iter()
+        .filter(|it| it.blocks.iter_key_blocks(&keys[0]).next().is_some())
+        .count()
 }
 
 #[test]
@@ -71,6 +76,33 @@ fn a_period_among_3000_segments_tests_few_bounds() {
         assert_eq!(store.get_contents().iter_matching_segments(&may_match).count(), 1);
         assert!(test_count.get() <= 160, "{} tests", test_count.get());
     }
+}
+
+#[test]
+fn a_period_or_a_key_among_3000_blocks_tests_few_bounds() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    let mut writer = store.create_writer();
+    for ids in (0..3000).map(|block| 10 * block..10 * block + 10) {
+        let values: ArrayRef = Arc::new(Int64Array::from_iter_values(ids));
+        writer.add_rows(RecordBatch::try_new(store.layout.create_schema(), vec![values; 4]).unwrap());
+        writer.write_run().unwrap();
+    }
+    let blocks = writer.finish(RowIdSet::from_iter(std::iter::once(0..30_000))).unwrap().blocks;
+    for id in [0, 79, 80, 12_345, 29_999] {
+        let value = Value::Int(id);
+        let test_count = Cell::new(0);
+        let positions = blocks.list_matching_blocks(|statistics| {
+            test_count.set(test_count.get() + 1);
+            let bounds = statistics.get_column(TIME).unwrap();
+            bounds.min.as_ref() <= Some(&value) && Some(&value) <= bounds.max.as_ref()
+        });
+        assert!(positions.contains(&(id as u32 / 10)) && positions.len() + test_count.get() <= 32);
+        let ranges = [(Included(value.clone()), Included(value))];
+        let keys = LookupKey::list_keys(&store.layout, &store.cell, |_| Some(&ranges[..])).unwrap();
+        assert!(blocks.iter_key_blocks(&keys[0]).eq([id as u32 / 10]));
+    }
+    assert!(blocks.list_matching_blocks(|_| true).into_iter().eq(0..3000));
 }
 
 #[test]
@@ -98,5 +130,7 @@ fn a_repair_discards_the_segment_that_a_read_has_failed_on_without_reading_the_o
     RowExtractor::read_cell(&store.layout, &store.cell, &block, &row_ids).unwrap_err();
     assert_eq!(store.remove_reported_segments(), 1);
     assert!(!store.get_contents().get_coverage().overlaps_set(&row_ids));
+    assert_eq!(store.remove_reported_segments(), 0);
+    store.request_full_check();
     assert_eq!(store.remove_reported_segments(), 2);
 }
