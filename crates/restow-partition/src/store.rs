@@ -16,7 +16,8 @@ use arrow::datatypes::Int64Type;
 use parking_lot::Mutex;
 use restow_format::{DEFAULT_ZONE_ROWS, DeletedRows};
 use restow_types::{
-    ColumnStatistics, ContainerId, InjectedBug, KeyAxis, KeyCell, PartitionSize, Result, RowIdSet, Statistics,
+    ColumnId, ColumnStatistics, ContainerId, InjectedBug, KeyAxis, KeyCell, PartitionSize, Result, RowIdSet,
+    Statistics,
 };
 
 use crate::block_tree::merge_statistics;
@@ -50,6 +51,8 @@ const SORTED_SEGMENT_MEMORY_FACTOR: u64 = 16;
 const SORTED_SEGMENT_DIVISOR: u64 = 3;
 
 const SEGMENT_GROUP_LENGTH: usize = 32;
+/// A sample of keys is used until the number of rows has changed by this share.
+const RESAMPLING_DIVISOR: u64 = 16;
 
 #[derive(Clone, Default)]
 pub struct PartitionContents {
@@ -164,6 +167,14 @@ impl PartitionContents {
     }
 }
 
+struct KeySample {
+    /// The requested number of rows, and the copy's at that time.
+    row_count: u64,
+    total_count: u64,
+    /// `_row_id`, and the column of each axis.
+    rows: RecordBatch,
+}
+
 pub struct PartitionStore {
     pub layout: Arc<IndexLayout>,
     pub cell: KeyCell,
@@ -173,6 +184,7 @@ pub struct PartitionStore {
     directory: PathBuf,
     contents: Mutex<Arc<PartitionContents>>,
     needs_full_check: AtomicBool,
+    key_sample: Mutex<Option<KeySample>>,
     /// Held during a flush, which alone removes rows from the tail.
     flush_lock: Mutex<()>,
     /// The tests of rows that a flush would have spared the queries since the last one.
@@ -198,6 +210,7 @@ impl PartitionStore {
             directory,
             contents: Mutex::default(),
             needs_full_check: AtomicBool::new(false),
+            key_sample: Mutex::default(),
             flush_lock: Mutex::default(),
             tail_query_cost: AtomicUsize::new(0),
             tail_growth_time: Mutex::default(),
@@ -331,13 +344,30 @@ impl PartitionStore {
     }
 
     /// Returns the keys of about `row_count` rows, for each axis.
-    pub fn sample_keys(&self, row_count: u64) -> Result<Vec<Vec<i64>>> {
-        let contents = self.get_contents();
-        let segments = [contents.get_segments(), &[self.encode_tail(&contents)?]].concat();
+    ///
+    /// Each row costs a read of the disk, and organizers ask at every review while the partition is hot. So the rows
+    /// are sampled again only once the copy's size has changed.
+    pub fn sample_keys(&self, row_count: u64, deleted_rows: &DeletedRows) -> Result<Vec<Vec<i64>>> {
         let IndexLayout { axes, columns, .. } = &*self.layout;
-        let columns = axes.iter().map(|axis| Ok(columns[self.layout.find_position(axis.column)?].clone()));
-        let sample = sample_rows(&segments, &columns.collect::<Result<Vec<_>>>()?, row_count)?;
-        axes.iter().zip(sample.columns()).map(|(axis, values)| compute_keys(*axis, values)).collect()
+        let mut cached = self.key_sample.lock();
+        let contents = self.get_contents();
+        let total_count = contents.measure_size().row_count;
+        let is_current = |sample: &KeySample| {
+            sample.row_count == row_count
+                && sample.total_count.abs_diff(total_count) <= total_count / RESAMPLING_DIVISOR
+        };
+        let rows = match cached.take().filter(is_current) {
+            Some(sample) => &cached.insert(sample).rows,
+            None => {
+                let segments = [contents.get_segments(), &[self.encode_tail(&contents)?]].concat();
+                let ids = [ColumnId::ROW_ID].into_iter().chain(axes.iter().map(|axis| axis.column));
+                let columns = ids.map(|id| Ok(columns[self.layout.find_position(id)?].clone()));
+                let rows = sample_rows(&segments, &columns.collect::<Result<Vec<_>>>()?, row_count)?;
+                &cached.insert(KeySample { row_count, total_count, rows }).rows
+            }
+        };
+        let rows = deleted_rows.filter_batch(rows.clone(), 0)?;
+        axes.iter().zip(&rows.columns()[1..]).map(|(axis, values)| compute_keys(*axis, values)).collect()
     }
 
     /// Returns the tail of `contents` as a segment.
@@ -476,6 +506,7 @@ impl PartitionStore {
                 }
             }
             if is_clean {
+                *self.key_sample.lock() = None;
                 return Ok(has_purged);
             }
             has_purged = true;

@@ -48,26 +48,35 @@ pub async fn run_benchmark(options: Options) -> Result<Vec<String>> {
     let start_time = Instant::now();
     measure_restart(&mut cluster, 0, &table).await?;
     let client = cluster.create_client();
-    wait_for_copies(&client, 1).await?;
+    wait_until("both indexes answer", async || {
+        Ok(check_lookup(&client, "key = 0", 0).await? && check_lookup(&client, "position = 0", 0).await?)
+    })
+    .await?;
     let heap_megabytes = read_heap_bytes(get_node_status(&client, nodes[0]).await?.pid)? as f64 / 1e6;
     let mut lines = vec![format!("restart: {:.1?}, heap {heap_megabytes:.0} MB", start_time.elapsed())];
 
     for (kind, column, factor) in [("lookup", "key", KEY_FACTOR), ("range", "position", 1)] {
         let start_cpu_time = get_node_status(&client, nodes[0]).await?.cpu_time;
+        let mut indexed_count = 0;
         for _ in 0..QUERY_COUNT {
             let position = rand::random_range(0..row_count);
-            check_lookup(&client, &format!("{column} = {}", (position * factor) as u32), position).await?;
+            let filter = format!("{column} = {}", (position * factor) as u32);
+            indexed_count += u32::from(check_lookup(&client, &filter, position).await?);
         }
         let cpu_time = get_node_status(&client, nodes[0]).await?.cpu_time - start_cpu_time;
-        lines.push(format!("{kind}: {:.0?} of the node's CPU time", cpu_time / QUERY_COUNT));
+        lines.push(format!(
+            "{kind}: {:.0?} of the node's CPU time; {indexed_count} of {QUERY_COUNT} used the index",
+            cpu_time / QUERY_COUNT
+        ));
     }
 
+    let table = client.get_table_snapshot(TABLE).await?;
     let start_time = Instant::now();
     let partitions = table.global_indexes.iter_partitions();
     let changes =
         partitions.map(|(_, it)| GlobalIndexChange::SetNodes { partition: it.id, nodes: nodes.clone() });
     client.change_global_indexes(table.id, table.version, changes.collect()).await?;
-    wait_for_copies(&client, 2).await?;
+    wait_for_second_copies(&client).await?;
     let block_time: Duration = start_time.elapsed() / (2 * options.blocks) as u32;
     lines.push(format!("copy: {block_time:.0?} for each block"));
     Ok(lines)
@@ -135,26 +144,24 @@ fn write_small_blocks(data_directory: &Path, table: &TableSnapshot, index: &Glob
     Ok(())
 }
 
-async fn wait_for_copies(client: &Client, copy_count: usize) -> Result<()> {
+async fn wait_for_second_copies(client: &Client) -> Result<()> {
     wait_until("the copies are built", async || {
         let statuses = client.describe_global_indexes(&*client.get_table_snapshot(TABLE).await?).await;
         let mut partitions = statuses.iter().flat_map(|status| &status.copies);
-        Ok(partitions.all(|copies| copies.iter().filter(|(_, copy)| copy.is_built).count() == copy_count))
+        Ok(partitions.all(|copies| copies.iter().filter(|(_, copy)| copy.is_built).count() == 2))
     })
     .await
 }
 
-async fn check_lookup(client: &Client, filter: &str, position: u64) -> Result<()> {
+/// Returns whether an index has answered.
+async fn check_lookup(client: &Client, filter: &str, position: u64) -> Result<bool> {
     let statement = format!("SELECT position FROM {TABLE} WHERE {filter}");
     let mut result = client.sql(&statement, &SqlOptions::default()).await?;
     let batches = result.collect_batches().await?;
     let list_values = |batch: &RecordBatch| batch.column(0).as_primitive::<Int64Type>().values().to_vec();
     let positions = Vec::from_iter(batches.iter().flat_map(list_values));
-    let partition_count = result.get_scan_summary().partitions_scanned;
-    if positions != [position as i64] || partition_count != 1 {
-        return Err(Error::corruption(format!(
-            "{statement} returned {positions:?} from {partition_count} partitions, expected {position} from 1"
-        )));
+    if positions != [position as i64] {
+        return Err(Error::corruption(format!("{statement} returned {positions:?}, expected {position}")));
     }
-    Ok(())
+    Ok(result.get_scan_summary().partitions_scanned > 0)
 }

@@ -7,6 +7,7 @@ mod attempt;
 mod backlog;
 mod change;
 mod seal_watch;
+mod shared_polls;
 mod single_call;
 mod spool;
 mod stream_queue;
@@ -34,6 +35,7 @@ use restow_types::{
 use self::attempt::{Attempt, wait_for_other_leader};
 pub(crate) use self::backlog::{BacklogEntry, Backlogs};
 use self::seal_watch::SealWatch;
+pub(crate) use self::shared_polls::SharedPolls;
 use self::spool::{Spool, SpooledBytes};
 pub(crate) use self::stream_queue::StreamQueues;
 use self::stream_queue::StreamTurn;
@@ -194,7 +196,7 @@ impl Client {
         source: Option<SourceRange>,
         min_size: Option<AppendSize>,
     ) -> Upload {
-        let column_count = snapshot.schema.columns.len();
+        let column_count = snapshot.schema.count_column_ids();
         let key_hash = hash_routing_key(routing_key);
         let purpose = UploadPurpose::Append(AppendPurpose { column_count, key_hash, min_size, source });
         let target = Target::Stream(routing_key.to_owned());
@@ -209,7 +211,7 @@ impl Client {
         container: ContainerId,
         id: &str,
     ) -> Result<Upload> {
-        let column_count = snapshot.schema.columns.len();
+        let column_count = snapshot.schema.count_column_ids();
         let purpose = UploadPurpose::Append(AppendPurpose { column_count, ..AppendPurpose::default() });
         let target = Target::Container(container);
         let commit_id = CommitId::for_append("", id);
@@ -485,7 +487,7 @@ impl Upload {
             self.snapshot.get_container(attempt.key.container).map_or(&[][..], |entry| &entry.replicas);
         let key = attempt.key;
         let new_leader =
-            wait_for_other_leader(self.client.get_pool(), key, attempt.leader, attempt.upload.term, replicas);
+            wait_for_other_leader(&self.client, key, attempt.leader, attempt.upload.term, replicas);
         tokio::select! {
             biased;
             result = self.continue_attempt(step) => result,

@@ -49,7 +49,7 @@ impl QueryService {
                 && summary.indexes_version > indexes_version
                 && (accepts_indexes || outcome.is_err())
         });
-        let indexes = state.map(|state| state.outline.global_indexes.clone());
+        let indexes = state.and_then(|state| state.outline.global_indexes.get_delta(indexes_version));
         let queue_delay = self.scans.estimate_queue_delay();
         Ok((ScanPartitionsResponse { outcome, indexes, queue_delay, busy_time }, payload))
     }
@@ -104,8 +104,12 @@ impl QueryService {
                 return Ok((PartitionOutcome::NeedsContainers, Bytes::new()));
             }
         }
-        // This state is at least as new as the contents of the copies.
-        if follower.get_state().is_none_or(|latest| latest.snapshot.is_purged_since(view.version)) {
+        // This state is at least as new as the contents of the copies, which can lack what it has purged or dropped.
+        let dropped_count = state.snapshot.schema.dropped_columns.len();
+        if follower.get_state().is_none_or(|latest| {
+            latest.snapshot.is_purged_since(view.version)
+                || latest.snapshot.schema.dropped_columns.len() != dropped_count
+        }) {
             return Ok((PartitionOutcome::Outdated, Bytes::new()));
         }
         let deletions = view.deletions.filter(|_| !InjectedBug::PartitionReadsDeletedRows.is_active());
