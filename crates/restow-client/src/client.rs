@@ -73,10 +73,10 @@ pub(crate) struct SharedState {
     pub scan_resources: ScanResources,
     pub stream_queues: crate::upload::StreamQueues,
     pub backlogs: crate::upload::Backlogs,
+    pub append_views: crate::append::AppendViews,
     pub seal_polls: crate::upload::SharedPolls<restow_types::ContainerKey>,
     /// By the container, the leader that may have been replaced, and its term.
     pub leader_polls: crate::upload::SharedPolls<(restow_types::ContainerKey, restow_types::NodeId, u64)>,
-    pub route_read_permits: tokio::sync::Semaphore,
     pub organizer: Option<BackgroundOrganizer>,
     pub use_filter_cache: bool,
 }
@@ -128,7 +128,7 @@ impl Client {
         restow_format::raise_open_file_limit();
         let allows_node_organizing = organizer.is_some();
         let shared = SharedState {
-            scan_resources: ScanResources::new(pool.get_load_config()),
+            scan_resources: ScanResources::new(&pool),
             pool: Arc::new(pool),
             tables_by_name: RwLock::default(),
             tables_by_id: RwLock::default(),
@@ -136,9 +136,9 @@ impl Client {
             routes: RouteCache::default(),
             stream_queues: Default::default(),
             backlogs: Default::default(),
+            append_views: Default::default(),
             seal_polls: Default::default(),
             leader_polls: Default::default(),
-            route_read_permits: tokio::sync::Semaphore::new(crate::append::MAX_CONCURRENT_ROUTE_READS),
             organizer,
             use_filter_cache,
         };

@@ -9,6 +9,7 @@ use arrow::compute::concat_batches;
 use restow_format::{DeletedRows, get_array_value};
 use restow_types::{BlockDescriptor, Column, KeyCell, Result};
 
+use crate::block_decoder::BlockDecoder;
 use crate::layout::create_schema;
 use crate::ordered_merge::merge_ordered_blocks;
 use crate::{IndexLayout, RowExtractor, Segment, SegmentWriter};
@@ -79,7 +80,7 @@ pub(crate) fn choose_paid_merge(
     best.map(|(_, range)| range)
 }
 
-/// Holds about `memory_bytes` of rows at a time. Inputs of any size give one sorted run, or one k-d tree.
+/// Holds about `memory_bytes` of rows at a time. Inputs of any size give one sorted run, or at most two k-d trees.
 pub(crate) fn write_merged_segment(
     mut writer: SegmentWriter,
     layout: &IndexLayout,
@@ -91,19 +92,40 @@ pub(crate) fn write_merged_segment(
     let input_bytes: u64 = inputs.iter().map(|input| input.blocks.decoded_bytes).sum();
     let blocks =
         inputs.iter().flat_map(|input| input.blocks.manifest.blocks.iter().map(move |it| (input, &**it)));
-    let blocks = Vec::from_iter(blocks);
-    match &layout.order {
-        _ if input_bytes <= memory_bytes => {
-            for (input, block) in blocks {
-                let rows =
-                    RowExtractor::read_cell(layout, &cell, &input.blocks.open_block(block)?, &input.row_ids)?;
-                writer.add_rows(purged_rows.filter_batch(rows, 0)?);
+    if layout.order.is_none() && input_bytes > memory_bytes {
+        merge_sorted_blocks(&mut writer, layout, &cell, &Vec::from_iter(blocks), purged_rows, memory_bytes)?;
+    } else if let Some(order) = layout.order.as_ref().filter(|_| input_bytes / 2 > memory_bytes) {
+        merge_ordered_blocks(
+            &mut writer,
+            (layout, order),
+            inputs,
+            &Vec::from_iter(blocks),
+            purged_rows,
+            memory_bytes,
+        )?;
+    } else {
+        let mut blocks = blocks.peekable();
+        while blocks.peek().is_some() {
+            writer.write_run()?;
+            writer.store_blocks()?;
+            let mut sources = Vec::new();
+            let mut byte_count = 0;
+            while let Some((input, block)) = blocks.next_if(|_| byte_count <= memory_bytes) {
+                let source = input.blocks.open_block(block)?;
+                byte_count += source.reader.get_decoded_size();
+                if input.row_ids == input.blocks.stored_row_ids {
+                    sources.push(source);
+                } else {
+                    let rows = RowExtractor::read_cell(layout, &cell, &source, &input.row_ids)?;
+                    writer.add_rows(purged_rows.filter_batch(rows, 0)?);
+                }
             }
+            let row_count = sources.iter().map(|source| source.reader.get_row_count()).sum();
+            let mut decoder = BlockDecoder::new(&layout.columns, row_count);
+            sources.iter().try_for_each(|source| decoder.add_block(source))?;
+            let rows = RecordBatch::try_new(layout.create_schema(), decoder.into_arrays())?;
+            writer.add_rows(purged_rows.filter_batch(rows, 0)?);
         }
-        Some(order) => {
-            merge_ordered_blocks(&mut writer, (layout, order), inputs, &blocks, purged_rows, memory_bytes)?
-        }
-        None => merge_sorted_blocks(&mut writer, layout, &cell, &blocks, purged_rows, memory_bytes)?,
     }
     writer.write_run()?;
     writer.store_blocks()?;
