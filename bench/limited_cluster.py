@@ -13,6 +13,8 @@ from typing import Any
 
 CONTROLLERS = ("memory", "blkio")
 STARTUP_TIMEOUT_SECONDS = 180
+IDLE_SECONDS = 6
+MAX_IDLE_BYTES = 3_000_000
 
 
 def wait_until(description: str, is_done: Callable[[], bool], timeout_seconds: float) -> None:
@@ -55,7 +57,7 @@ class LimitedCluster:
     def read_json(self, *arguments: object) -> Any:
         return json.loads(self.run_command(*arguments, "--json", check=False) or "{}")
 
-    def start_nodes(self, memory_bytes: int, memory_limit: str | None = None) -> None:
+    def start_nodes(self, memory_bytes: int, *node_options: str) -> None:
         """`memory_bytes` of each node include its page cache. A node derives its default limit from them."""
         for name in self.names:
             cgroups = [self.get_cgroup(controller, name) for controller in CONTROLLERS]
@@ -64,8 +66,7 @@ class LimitedCluster:
             (cgroups[0] / "memory.limit_in_bytes").write_text(str(memory_bytes))
             script = "".join(f'echo $$ > "{cgroup}/cgroup.procs" && ' for cgroup in cgroups) + 'exec "$@"'
             options = ["--config", self.cluster_file.with_name("nodes.json"), "--name", name]
-            options += ["--data-dir", self.directory / name, "--exit-on-stdin-close"]
-            options += ["--memory-limit", memory_limit] if memory_limit else []
+            options += ["--data-dir", self.directory / name, "--exit-on-stdin-close", *node_options]
             command = list(map(str, ["sh", "-c", script, "sh", self.binary, "node", *options]))
             with open(self.directory / f"{name}.log", "a") as log_file:
                 self.processes[name] = subprocess.Popen(command, stdin=subprocess.PIPE, stderr=log_file)
@@ -89,6 +90,16 @@ class LimitedCluster:
             for unit, limit in [("iops", reads_per_second), ("bps", bytes_per_second)]:
                 rule_file = self.get_cgroup("blkio", name) / f"blkio.throttle.read_{unit}_device"
                 rule_file.write_text(f"{self.device} {limit}")
+
+    def wait_until_idle(self) -> None:
+        """Waits until the nodes have finished their merges, which would count as the reads of queries."""
+
+        def is_idle() -> bool:
+            start_usage = self.read_usage()
+            time.sleep(IDLE_SECONDS)
+            return (self.read_usage() - start_usage)["written_bytes"] < MAX_IDLE_BYTES
+
+        wait_until("the nodes write nothing", is_idle, 300)
 
     def list_files(self) -> list[Path]:
         walks = (os.walk(self.directory / name) for name in self.names)

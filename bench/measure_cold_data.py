@@ -45,18 +45,18 @@ class Experiment:
             copy["state"] == "built" for partition in partitions for copy in partition["copies"]
         )
 
-    def restart_nodes(self, is_limited: bool) -> None:
+    def restart_nodes(self, is_limited: bool, *node_options: str) -> None:
         arguments = self.arguments
         self.cluster.stop_nodes()
         os.sync()
         self.cluster.evict_files()
         if is_limited:
-            self.cluster.start_nodes(arguments.node_memory_mib * MEBIBYTE)
+            self.cluster.start_nodes(arguments.node_memory_mib * MEBIBYTE, *node_options)
         else:
-            self.cluster.start_nodes(arguments.cached_memory_mib * MEBIBYTE, "1GiB")
+            self.cluster.start_nodes(arguments.cached_memory_mib * MEBIBYTE, "--memory-limit", "1GiB")
 
-    def restart_with_indexes(self, is_limited: bool) -> None:
-        self.restart_nodes(is_limited)
+    def restart_with_indexes(self, is_limited: bool, *node_options: str) -> None:
+        self.restart_nodes(is_limited, *node_options)
         wait_until("the global indexes are loaded", self.are_indexes_built, 300)
         if is_limited:
             self.cluster.limit_reads(self.arguments.reads_per_second, self.arguments.read_bytes_per_second)
@@ -92,7 +92,7 @@ class Experiment:
         for trial in self.run_trials(*options, "--duration", f"{self.arguments.trial_seconds}s")[1:]:
             rate, latency, usage = trial["answered_rate"], trial["interactive"], trial["usage"]
             print(
-                f"{label} {trial['only_kind'] or 'mix'}: {rate:.0f}/s, "
+                f"{label}, {trial['only_kind'] or 'mix'}: {rate:.0f}/s, "
                 f"p50 {latency['p50_ms'] or np.inf:.1f} ms, "
                 f"p99 {latency['p99_ms'] or np.inf:.0f} ms, {latency['miss_count']} failed, "
                 f"{trial['verification']['wrong_count']} wrong; "
@@ -115,8 +115,10 @@ class Experiment:
             if self.are_indexes_built():
                 break
         wait_until("the global indexes are built", self.are_indexes_built, 300)
+        seconds = time.monotonic() - start_time
+        self.cluster.wait_until_idle()
         gigabytes = self.cluster.sum_disk_bytes() / len(self.cluster.names) / 1e9
-        print(f"indexed within {time.monotonic() - start_time:.0f} s; {gigabytes:.2f} GB a node", flush=True)
+        print(f"indexed within {seconds:.0f} s; {gigabytes:.2f} GB a node", flush=True)
 
     def measure_closed_loop(self, is_limited: bool) -> None:
         self.restart_with_indexes(is_limited)
@@ -135,6 +137,7 @@ class Experiment:
             queries = create_queries(client, self.arguments.rows // self.arguments.days, self.arguments.days)
         for kind, statements in queries.items():
             self.restart_with_indexes(is_limited=False)
+            self.cluster.wait_until_idle()
             usages, answers = [], []
             with restow.connect(self.cluster.cluster_file, organize=False) as client:
                 for statement in statements:
@@ -173,18 +176,16 @@ class Experiment:
     def measure_writes(self) -> None:
         self.restart_with_indexes(is_limited=True)
         self.print_open_trials("organizing")
+        self.restart_with_indexes(True, "--no-merge")
         self.print_open_trials("not organizing", "--no-organize")
 
     def measure_kills(self) -> None:
-        """Without organizers no copy moves, so each node is lost from the same placement."""
-        seconds = self.arguments.trial_seconds
+        """Each node is killed in the first measured trial, and is back for the next node's trials."""
         for name in self.cluster.names:
             self.restart_with_indexes(is_limited=True)
-            timer = threading.Timer(1.5 * seconds + 2, self.cluster.processes[name].kill)
+            timer = threading.Timer(self.arguments.trial_seconds + 5, self.cluster.processes[name].kill)
             timer.start()
-            self.print_trials(
-                f"{name} killed", "--rate", ",".join([str(self.arguments.rate)] * 3), "--no-organize"
-            )
+            self.print_trials(f"{name} killed", "--rate", ",".join([str(self.arguments.rate)] * 3))
             timer.join()
 
 
@@ -251,7 +252,7 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     parser.add_argument("steps", nargs="*", default=list(STEPS), help="what to measure, in this order")
-    parser.add_argument("--rows", type=int, default=120_000_000, help="of the table")
+    parser.add_argument("--rows", type=int, default=180_000_000, help="of the table")
     parser.add_argument("--days", type=int, default=45, help="that they span")
     parser.add_argument("--nodes", type=int, default=6, help="of the cluster")
     parser.add_argument("--base-port", type=int, default=7100, help="that of the first node")
@@ -262,7 +263,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--node-memory-mib", type=int, default=224, help="of a limited node, with its page cache"
     )
-    parser.add_argument("--cached-memory-mib", type=int, default=2560, help="the same without the limits")
+    parser.add_argument("--cached-memory-mib", type=int, default=4096, help="the same without the limits")
     parser.add_argument("--reads-per-second", type=int, default=3000, help="of a limited node")
     parser.add_argument("--read-bytes-per-second", type=int, default=125_000_000, help="of a limited node")
     parser.add_argument("--cgroup-root", type=Path, default=Path("/sys/fs/cgroup"), help="of cgroup v1")
