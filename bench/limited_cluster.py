@@ -57,6 +57,11 @@ class LimitedCluster:
     def read_json(self, *arguments: object) -> Any:
         return json.loads(self.run_command(*arguments, "--json", check=False) or "{}")
 
+    def update_config(self, **settings: object) -> None:
+        """The nodes read it at their next start."""
+        config_file = self.cluster_file.with_name("nodes.json")
+        config_file.write_text(json.dumps({**json.loads(config_file.read_text()), **settings}))
+
     def start_nodes(self, memory_bytes: int, *node_options: str) -> None:
         """`memory_bytes` of each node include its page cache. A node derives its default limit from them."""
         for name in self.names:

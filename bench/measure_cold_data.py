@@ -45,18 +45,18 @@ class Experiment:
             copy["state"] == "built" for partition in partitions for copy in partition["copies"]
         )
 
-    def restart_nodes(self, is_limited: bool, *node_options: str) -> None:
+    def restart_nodes(self, is_limited: bool) -> None:
         arguments = self.arguments
         self.cluster.stop_nodes()
         os.sync()
         self.cluster.evict_files()
         if is_limited:
-            self.cluster.start_nodes(arguments.node_memory_mib * MEBIBYTE, *node_options)
+            self.cluster.start_nodes(arguments.node_memory_mib * MEBIBYTE)
         else:
             self.cluster.start_nodes(arguments.cached_memory_mib * MEBIBYTE, "--memory-limit", "1GiB")
 
-    def restart_with_indexes(self, is_limited: bool, *node_options: str) -> None:
-        self.restart_nodes(is_limited, *node_options)
+    def restart_with_indexes(self, is_limited: bool) -> None:
+        self.restart_nodes(is_limited)
         wait_until("the global indexes are loaded", self.are_indexes_built, 300)
         if is_limited:
             self.cluster.limit_reads(self.arguments.reads_per_second, self.arguments.read_bytes_per_second)
@@ -87,9 +87,10 @@ class Experiment:
         return trials
 
     def print_trials(self, label: str, *options: object) -> None:
-        """The first trial only warms the caches."""
+        """The first trial only warms the caches, so it is left out unless a query has failed."""
         node_count = len(self.cluster.names)
-        for trial in self.run_trials(*options, "--duration", f"{self.arguments.trial_seconds}s")[1:]:
+        trials = self.run_trials(*options, "--duration", f"{self.arguments.trial_seconds}s")
+        for trial in trials if trials[0]["interactive"]["miss_count"] else trials[1:]:
             rate, latency, usage = trial["answered_rate"], trial["interactive"], trial["usage"]
             print(
                 f"{label}, {trial['only_kind'] or 'mix'}: {rate:.0f}/s, "
@@ -176,7 +177,9 @@ class Experiment:
     def measure_writes(self) -> None:
         self.restart_with_indexes(is_limited=True)
         self.print_open_trials("organizing")
-        self.restart_with_indexes(True, "--no-merge")
+        self.cluster.update_config(no_merge=True)
+        self.restart_with_indexes(is_limited=True)
+        self.cluster.update_config(no_merge=False)
         self.print_open_trials("not organizing", "--no-organize")
 
     def measure_kills(self) -> None:
