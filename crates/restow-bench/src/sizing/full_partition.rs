@@ -132,8 +132,8 @@ fn write_small_blocks(data_directory: &Path, table: &TableSnapshot, index: &Glob
                 let mut block_writer = store.create_writer();
                 block_writer.add_rows(rows.slice(start, BLOCK_ROWS.min(rows.num_rows() - start)));
                 let blocks = block_writer.finish(row_ids.clone())?.blocks;
-                for (descriptor, data) in blocks.manifest.iter_data_blocks() {
-                    writer.add_block(blocks.read_block(descriptor)?, data.clone())?;
+                for descriptor in &blocks.manifest.blocks {
+                    writer.copy_block(descriptor, blocks.read_block(descriptor)?.bytes)?;
                 }
             }
         }
