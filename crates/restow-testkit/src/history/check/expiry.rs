@@ -140,9 +140,11 @@ mod tests {
     use super::*;
     use ViolationKind::*;
 
-    /// Container 0 has the batches 0 and 1, and container 1 has batch 2. Each read has a time in seconds, a version and its
-    /// batches, or else is a listing of containers.
-    fn list_violations(reads: &[(u64, u64, Result<&[u64], &[u32]>)]) -> Vec<ViolationKind> {
+    /// A time in seconds, a version, and the batches of a read or else the containers of a listing.
+    type Read<'a> = (u64, u64, Result<&'a [u64], &'a [u32]>);
+
+    /// Container 0 has the batches 0 and 1, and container 1 has batch 2.
+    fn list_violations(reads: &[Read]) -> Vec<ViolationKind> {
         let appends = (0..3).map(|batch| {
             let request = Request::AppendExpiring { batch, row_count: 4, retention_ms: 5000 };
             (0, request, Ok(Reply::ExpiringAppended { version: batch + 1, container: batch as u32 / 2 }))
