@@ -101,15 +101,15 @@ deleted rows were those of recent shipments, 300 at first and 160 more in each t
 | The nodes' CPU ms for a query | 0.77, 0.62, 0.56 | 0.79, 0.69, 0.67 | 0.78, 0.71, 0.78 |
 
 By the means, that is 86% of the rate, so the target of 90% **is missed** here, and no closed loop on an idle machine has measured it. The changes add nothing to a scan. The
-0.1 ms that deleted rows add is about 30 ns for each matching row, although this small set fits the CPU's cache. So it is probably the read and the decoding of `_row_id` as one
-more column; no profile confirms that.
+guess was that reading `_row_id` as one more column costs the 0.1 ms. But in a profile, testing the ids was the largest function, with 6.3% of the nodes' CPU time, and applying the changes
+had under 0.3%. A hash table with four times the slots took that test from 10.7 to 8.0 ns on a small set, and gained nothing on a large one.
 
 With the first set, on 120 machines with a billion rows, beside 60,000 queries a second, one `DELETE` a second took 96 ms (p99 185), where a lookup took 18 ms and an append 57. No answer was wrong.
 A scan then cost 0.48 ms against 0.34 before, but the table had also grown by 25%.
 
 ## Left to do
 
-- Profile the 0.1 ms. A cached mask would avoid `_row_id` for a table that has no further changes, and would restore the statistics and both caches, which any deletion in a
+- Test ids with vector gathers. A cached mask would avoid the test for a table that has no further changes, and would restore the statistics and both caches, which any deletion in a
   block's range of ids turns off.
 - An update sends its rows, its deletions and its commit in separate calls, where an append needs one.
 - Each node caches a table's whole set, and fetches it again after each expiry. Fetching by target container would bound both.
