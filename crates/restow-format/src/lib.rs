@@ -20,7 +20,7 @@ mod values;
 pub use cache::BlockCache;
 pub use container_file::{
     ContainerFile, RunningReads, StoredBlock, lower_thread_read_priority, raise_open_file_limit,
-    read_thread_disk_time,
+    read_thread_disk_time, set_disk_wait_listener,
 };
 pub use data_block::*;
 pub use deletions::{
@@ -28,8 +28,9 @@ pub use deletions::{
     list_last_row_ids,
 };
 pub use encoding::{
-    Bitmask, Chunk, ChunkEncoder, ChunkView, ColumnBuilder, DictionaryChunk, collect_mapped, collect_zipped,
-    convert_to_strings, prefetch_value, read_wire_array, write_signed, write_unsigned, write_wire_array,
+    Bitmask, Chunk, ChunkEncoder, ChunkView, ColumnBuilder, DictionaryChunk, WireEncoding, collect_mapped,
+    collect_zipped, convert_to_strings, prefetch_value, read_wire_array, write_signed, write_unsigned,
+    write_wire_array,
 };
 pub use envelope::{
     BlockBuilder, BlockKind, EncodedBlock, FORMAT_VERSION, MAX_BLOCK_BYTES, Section, check_section_layout,

@@ -7,33 +7,38 @@ use std::cmp::Reverse;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use parking_lot::Mutex;
 use restow_format::{DEFAULT_ZONE_ROWS, DeletedRows};
 use restow_types::{
-    ColumnStatistics, ContainerId, InjectedBug, KeyCell, PartitionSize, Result, RowIdSet, Statistics,
+    ColumnId, ColumnStatistics, ContainerId, InjectedBug, KeyCell, PartitionSize, Result, RowIdSet,
+    Statistics,
 };
 
 use crate::block_decoder::filter_rows;
+use crate::block_tree::merge_statistics;
 use crate::buffering::{BufferPolicy, MIN_FULL_TAIL_BYTES, ROW_FLUSH_COST, SEGMENT_QUERY_COST_ROWS};
 use crate::merge::{
-    MIN_GROWTH_FACTOR, MergeInput, choose_merge, choose_paid_merge, sample_keys, write_merged_segment,
+    MIN_GROWTH_FACTOR, MergeInput, choose_merge, choose_paid_merge, sample_rows, write_merged_segment,
 };
 use crate::tail::{RowSlice, Tail};
-use crate::{IndexLayout, PartitionFingerprint, Segment, SegmentWriter};
+use crate::{IndexLayout, PartitionFingerprint, Segment, SegmentWriter, compute_keys};
 
-/// Queries in a k-d order skip whole segments by their bounds, so larger ones gain only in a partition with hundreds.
+/// A query in a k-d order opens each segment of its period, so those grow to this decoded size, or to this share of the
+/// partition if that is more.
 pub(crate) const MAX_ORDERED_SEGMENT_BYTES: u64 = 32 << 20;
-const ORDERED_SEGMENT_DIVISOR: u64 = 256;
+const ORDERED_SEGMENT_DIVISOR: u64 = 4;
 /// A lookup reads one zone of each segment, so sorted segments grow to this many times a merge's memory, or to this
 /// share of the partition if that is more. A segment keeps up to half its size in expired rows.
 const SORTED_SEGMENT_MEMORY_FACTOR: u64 = 16;
 const SORTED_SEGMENT_DIVISOR: u64 = 3;
 
 const SEGMENT_GROUP_LENGTH: usize = 32;
+/// A sample of keys is used until the number of rows has changed by this share.
+const RESAMPLING_DIVISOR: u64 = 16;
 
 #[derive(Clone, Default)]
 pub struct PartitionContents {
@@ -98,6 +103,11 @@ impl PartitionContents {
         used.find_map(|segment| Some(segment.row_ids.iter_container_ranges().next()?.0))
     }
 
+    /// Returns whether a read of a segment has failed.
+    pub fn has_reported_segment(&self) -> bool {
+        self.segments.iter().any(|segment| segment.blocks.is_corrupt.load(Ordering::Relaxed))
+    }
+
     pub fn measure_size(&self) -> PartitionSize {
         let blocks = || self.segments.iter().map(|segment| &segment.blocks);
         PartitionSize {
@@ -140,15 +150,19 @@ impl PartitionContents {
             Some((old, statistics)) if old.iter().zip(group).all(|(left, right)| left.is_same_as(right)) => {
                 statistics.clone()
             }
-            _ => {
-                let mut statistics = Statistics::default();
-                group.iter().for_each(|segment| statistics.merge(&segment.blocks.statistics));
-                Arc::new(statistics)
-            }
+            _ => Arc::new(merge_statistics(group.iter().map(|segment| &segment.blocks.statistics))),
         };
         self.group_statistics = segments.chunks_exact(SEGMENT_GROUP_LENGTH).map(describe_group).collect();
         self.segments = segments.into();
     }
+}
+
+struct KeySample {
+    /// The requested number of rows, and the copy's at that time.
+    row_count: u64,
+    total_count: u64,
+    /// `_row_id`, and the column of each axis.
+    rows: RecordBatch,
 }
 
 pub struct PartitionStore {
@@ -159,6 +173,8 @@ pub struct PartitionStore {
     inherited_fingerprints: Mutex<Vec<(PartitionFingerprint, RowIdSet)>>,
     directory: PathBuf,
     contents: Mutex<Arc<PartitionContents>>,
+    needs_full_check: AtomicBool,
+    key_sample: Mutex<Option<KeySample>>,
     /// Held during a flush or an adoption, which alone remove rows from the tail.
     pub(crate) flush_lock: Mutex<()>,
     /// See [`Self::get_generation`].
@@ -181,6 +197,8 @@ impl PartitionStore {
             inherited_fingerprints: Mutex::default(),
             directory,
             contents: Mutex::default(),
+            needs_full_check: AtomicBool::new(false),
+            key_sample: Mutex::default(),
             flush_lock: Mutex::default(),
             generation: Mutex::default(),
             policy: BufferPolicy::default(),
@@ -290,12 +308,18 @@ impl PartitionStore {
         segments.iter().for_each(Segment::delete_file);
     }
 
-    /// Discards the segments of which a read has failed, and returns their number. If there is none, it reads all.
+    /// Makes the next [`Self::remove_reported_segments`] read every block, for corruption that no read has reported.
+    pub fn request_full_check(&self) {
+        self.needs_full_check.store(true, Ordering::Relaxed);
+    }
+
+    /// Discards the segments of which a read has failed, and returns their number.
     pub fn remove_reported_segments(&self) -> usize {
         let mut segments = self.get_contents().segments.to_vec();
         segments.retain(|segment| segment.blocks.is_corrupt.load(Ordering::Relaxed));
         self.remove_segments(&segments);
-        if segments.is_empty() { self.remove_corrupt_segments() } else { segments.len() }
+        let needs_full_check = self.needs_full_check.swap(false, Ordering::Relaxed);
+        segments.len() + if needs_full_check { self.remove_corrupt_segments() } else { 0 }
     }
 
     /// Reads every block, discards the segments that are corrupt, and returns their number.
@@ -312,10 +336,30 @@ impl PartitionStore {
     }
 
     /// Returns the keys of about `row_count` rows, for each axis.
+    ///
+    /// Each row costs a read of the disk, and organizers ask at every review while the partition is hot. So the rows
+    /// are sampled again only once the copy's size has changed.
     pub fn sample_keys(&self, row_count: u64, deleted_rows: &DeletedRows) -> Result<Vec<Vec<i64>>> {
+        let IndexLayout { axes, columns, .. } = &*self.layout;
+        let mut cached = self.key_sample.lock();
         let contents = self.get_contents();
-        let segments = [contents.get_segments(), &[self.encode_tail(&contents)?]].concat();
-        sample_keys(&segments, &self.layout.axes, row_count, deleted_rows)
+        let total_count = contents.measure_size().row_count;
+        let is_current = |sample: &KeySample| {
+            sample.row_count == row_count
+                && sample.total_count.abs_diff(total_count) <= total_count / RESAMPLING_DIVISOR
+        };
+        let rows = match cached.take().filter(is_current) {
+            Some(sample) => &cached.insert(sample).rows,
+            None => {
+                let segments = [contents.get_segments(), &[self.encode_tail(&contents)?]].concat();
+                let ids = [ColumnId::ROW_ID].into_iter().chain(axes.iter().map(|axis| axis.column));
+                let columns = ids.map(|id| Ok(columns[self.layout.find_position(id)?].clone()));
+                let rows = sample_rows(&segments, &columns.collect::<Result<Vec<_>>>()?, row_count)?;
+                &cached.insert(KeySample { row_count, total_count, rows }).rows
+            }
+        };
+        let rows = deleted_rows.filter_batch(rows.clone(), 0)?;
+        axes.iter().zip(&rows.columns()[1..]).map(|(axis, values)| compute_keys(*axis, values)).collect()
     }
 
     /// Returns the tail of `contents` as a segment.
@@ -354,8 +398,10 @@ impl PartitionStore {
     pub fn choose_merge(&self, sizes: Range<u64>) -> Option<Vec<Segment>> {
         let mut segments = self.get_contents().segments.to_vec();
         let total_bytes: u64 = segments.iter().map(|segment| segment.blocks.decoded_bytes).sum();
+        let max_ordered_bytes = MAX_ORDERED_SEGMENT_BYTES.max(total_bytes / ORDERED_SEGMENT_DIVISOR);
         let max_bytes = match self.layout.order {
-            Some(_) => sizes.end.min(MAX_ORDERED_SEGMENT_BYTES.max(total_bytes / ORDERED_SEGMENT_DIVISOR)),
+            Some(_) if sizes.start > 0 => max_ordered_bytes,
+            Some(_) => sizes.end.min(max_ordered_bytes),
             None if sizes.start > 0 => {
                 (sizes.end * SORTED_SEGMENT_MEMORY_FACTOR).max(total_bytes / SORTED_SEGMENT_DIVISOR)
             }
@@ -407,6 +453,7 @@ impl PartitionStore {
                 }
             }
             if is_clean {
+                *self.key_sample.lock() = None;
                 return Ok(has_purged);
             }
             has_purged = true;

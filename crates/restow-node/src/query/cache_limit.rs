@@ -43,6 +43,10 @@ pub(super) async fn limit_caches(memory: MemoryLimit, cache: Arc<BlockCache>) {
     let mut purge_end_time = None;
     let mut has_huge_pages = false;
     let mut is_heap_collapsed = false;
+    // Before any load, since the kernel's work for it waits for every core.
+    if memory.get_bytes() >= HUGE_PAGE_LIMIT_BYTES {
+        std::thread::spawn(restow_allocator::collapse_hot_code);
+    }
     while let Some(mut resident_bytes) = read_resident_bytes() {
         if resident_bytes > purge_threshold_bytes {
             if purge_end_time.replace(Instant::now() + PURGE_DURATION).is_none() {
