@@ -8,13 +8,13 @@ use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{LexicographicalComparator, SortColumn, cast};
 use arrow::datatypes::{DataType, Int64Type, Schema, SchemaRef};
 use restow_format::{BlockStreamWriter, StoredColumn, StreamOptions, get_array_value};
-use restow_rewrite::kd_tree::order_rows;
 use restow_types::{
     Column, ColumnId, Error, GlobalIndexDefinition, KdTreeLayout, KeyAxis, Result, TableSchema, Value,
 };
 
 use crate::compute_keys;
 use crate::keys::NULL_KEY;
+use crate::time_order::order_by_axes_and_time;
 
 /// A selective query reads about one zone of each segment, so small segments get small zones.
 const ZONE_ROWS: std::ops::RangeInclusive<usize> = 256..=1024;
@@ -48,7 +48,7 @@ impl IndexLayout {
     }
 
     pub fn create_schema(&self) -> SchemaRef {
-        Arc::new(Schema::new(Vec::from_iter(self.columns.iter().map(Column::to_stored_arrow))))
+        create_schema(&self.columns)
     }
 
     pub(crate) fn find_position(&self, id: ColumnId) -> Result<usize> {
@@ -69,7 +69,7 @@ impl IndexLayout {
     pub(crate) fn order_rows(&self, rows: &RecordBatch, zone_rows: usize) -> Result<UInt32Array> {
         let get_column = |id| -> Result<ArrayRef> { Ok(rows.column(self.find_position(id)?).clone()) };
         match &self.order {
-            Some(order) => Ok(order_rows(order, zone_rows, get_column)?.into()),
+            Some(order) => Ok(order_by_axes_and_time(&self.axes, order, zone_rows, get_column)?.into()),
             None => self.sort_rows(rows),
         }
     }
@@ -148,6 +148,10 @@ fn sort_words(words: &mut Vec<u64>, key_bits: Range<u32>) {
         }
         std::mem::swap(words, &mut output);
     }
+}
+
+pub(crate) fn create_schema(columns: &[Column]) -> SchemaRef {
+    Arc::new(Schema::new(Vec::from_iter(columns.iter().map(Column::to_stored_arrow))))
 }
 
 fn create_missing_column_error(id: ColumnId) -> Error {

@@ -8,18 +8,21 @@
 mod adoption;
 mod block_decoder;
 mod block_summary;
+mod block_tree;
 mod buffering;
 mod extraction;
 mod hung_writes;
 mod keys;
 mod layout;
 mod merge;
+mod ordered_merge;
 mod routing;
 mod segment;
 mod segment_writer;
 mod splitter;
 mod store;
 mod tail;
+mod time_order;
 
 pub use block_summary::LookupKey;
 pub use extraction::{RowExtractor, SourceBlock};

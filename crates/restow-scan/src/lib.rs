@@ -16,6 +16,7 @@ mod compiled;
 mod expression;
 mod filter_cache;
 mod function_input;
+mod gather;
 mod index_choice;
 mod index_lookup;
 mod interruption;
@@ -27,9 +28,11 @@ mod partial_cache;
 mod plan;
 mod predicate;
 mod query_shape;
+mod read_ahead;
 mod region;
 mod row_builder;
 mod scanner;
+mod selectivity;
 mod slow_programs;
 mod spill;
 mod summary;
@@ -45,11 +48,12 @@ pub use expression::evaluate::compute_arithmetic;
 pub use expression::function::{
     ArrayUse, FunctionCompiler, ScalarFunction, WorkBudget, install_function_compiler, is_work_limit_error,
 };
-pub use expression::lookup::LookupTable;
+pub use expression::lookup::{LookupColumn, LookupKeys, LookupTable};
 pub use expression::{
     ArithmeticOperator, ComparisonOperator, Expression, MAX_EXPRESSION_DEPTH, NumericFunction,
 };
 pub use function_input::expand_codes;
+pub use gather::{measure_longest_value, take_rows, take_values};
 pub use interruption::{CancellationFlag, CancellationSource, LimitGuard};
 pub use order::{canonicalize_floats, compare_arrays};
 pub use output::ResultMerger;

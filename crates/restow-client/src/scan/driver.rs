@@ -28,7 +28,7 @@ use super::container_pruning::select_containers;
 use super::index_parts::IndexParts;
 use super::page::{PageReader, PageRequest, ReceivedPage, Route};
 use super::throttle::ScanSlot;
-use super::work_admission::{ScanWork, WorkAdmission};
+use super::work_admission::{AdmittedScan, ScanWork, WorkAdmission};
 use super::{ExchangePolicy, ScanSummary};
 use crate::global_index::{CoverageGap, IndexScan, IndexScanOutcome, IndexUse, TableRoutes};
 
@@ -47,7 +47,7 @@ const MIN_PART_DURATION: Duration = Duration::from_millis(1);
 const MAX_STRIPE_COUNT: u32 = 64;
 /// Divided among a scan's requests, so that a reader that stops holds about this much.
 const MAX_BUFFERED_BYTES: u64 = 64 << 20;
-/// A grouping starts again on the nodes once its pages and their plans have this size, unless it is half done.
+/// A grouping starts again on the nodes once its pages and their plans are about to have this size, unless it is half done.
 const MIN_EXCHANGED_BYTES: u64 = 4 << 20;
 /// The first pages of a filtered scan of a few containers may have found all its rows, so its cost is taken to be at most
 /// this many times theirs.
@@ -99,6 +99,7 @@ pub(super) struct ScanDriver {
     exchanged_batches: Option<BatchStream>,
     /// `None` once the scan is admitted.
     admission: Option<WorkAdmission>,
+    admitted_scan: Option<AdmittedScan>,
     pub summary: Arc<Mutex<ScanSummary>>,
 }
 
@@ -109,6 +110,9 @@ struct ScanProgress {
     total_row_count: u64,
     /// The rows of the finished tasks, pruned ones included.
     finished_row_count: u64,
+    /// The size of the latest page and its plan, and the rows that it has scanned.
+    latest_page_bytes: u64,
+    latest_page_rows: u64,
 }
 
 impl ScanDriver {
@@ -136,6 +140,7 @@ impl ScanDriver {
             progress: ScanProgress::default(),
             merged_byte_count: None,
             admission: None,
+            admitted_scan: None,
             exchanged_batches: None,
             summary: Arc::default(),
         })
@@ -234,7 +239,7 @@ impl ScanDriver {
         let PageReader { client, view, compiled, is_local, .. } = &*self.reader;
         // In an overload, whole first pages of the rejected scans would take much of the nodes' time.
         let needs_sample =
-            || tasks.len() < LONG_SCAN_PARALLELISM || client.shared.scan_resources.last_rejection.is_recent();
+            || tasks.len() < LONG_SCAN_PARALLELISM || client.shared.scan_resources.overload.is_overloaded();
         if !is_local && compiled.reads_most_rows() && needs_sample() {
             let row_counts = tasks.iter().map(|task| view.get_entry(task).publication.statistics.row_count);
             self.sampled_row_count = Some(row_counts.sum()).filter(|count| *count >= MIN_SAMPLED_SCAN_ROWS);
@@ -300,6 +305,8 @@ impl ScanDriver {
                 None => self.take_merged_batches().await?,
             }
         }
+        // An aggregation has output only after its last page.
+        self.admitted_scan = None;
         if let Some(batches) = &mut self.exchanged_batches {
             return batches.try_next().await;
         }
@@ -323,17 +330,23 @@ impl ScanDriver {
 
     fn is_exchange_due(&self) -> bool {
         let Some(byte_count) = self.merged_byte_count else { return false };
+        // The outstanding requests will be like the latest. An exchange discards the work of the running ones.
+        let ScanProgress { latest_page_bytes, latest_page_rows, total_row_count, .. } = self.progress;
+        let running_row_count = self.running_requests.len() as u64 * latest_page_rows;
         self.reader.client.exchange_policy == ExchangePolicy::Always
-            || byte_count >= MIN_EXCHANGED_BYTES
-                && self.count_done_rows() <= self.progress.total_row_count / 2
+            || byte_count + self.get_request_count() as u64 * latest_page_bytes >= MIN_EXCHANGED_BYTES
+                && self.count_done_rows() + running_row_count <= total_row_count / 2
     }
 
     /// Decides on a scan that has just proved long, before its pages enter the nodes' queues for long scans.
     fn admit_long_scan(&mut self) -> Result<()> {
-        let Some(admission) = self.admission.take().filter(WorkAdmission::is_contended) else {
-            return Ok(());
-        };
+        let Some(mut admission) = self.admission.take() else { return Ok(()) };
         let PageReader { client, view, compiled, .. } = &*self.reader;
+        let overload = &client.shared.scan_resources.overload;
+        if !admission.is_contended(overload) {
+            self.admitted_scan = Some(overload.register_scan());
+            return Ok(());
+        }
         let Some(deadline) = client.get_deadline() else { return Ok(()) };
         let tasks = select_containers(view, compiled);
         let nodes: HashSet<_> = tasks.iter().flat_map(|task| view.get_entry(task).replicas.iter()).collect();
@@ -348,11 +361,10 @@ impl ScanDriver {
             node_count: nodes.len().max(1),
             request_count: LONG_SCAN_PARALLELISM,
         };
-        let last_rejection = &client.shared.scan_resources.last_rejection;
         let timeout = deadline.saturating_duration_since(Instant::now());
-        admission
-            .check_work(&work, timeout, last_rejection.is_recent())
-            .inspect_err(|_| last_rejection.record_rejection())
+        admission.check_work(&work, timeout, overload)?;
+        self.admitted_scan = Some(overload.register_scan());
+        Ok(())
     }
 
     /// Returns false if the exchange has failed. The pages then continue where they were.
@@ -453,8 +465,10 @@ impl ScanDriver {
             summary.retry_count += u64::from(!rejected_tasks.is_empty());
         }
         if let Some(byte_count) = &mut self.merged_byte_count {
-            *byte_count +=
+            self.progress.latest_page_bytes =
                 (self.reader.plan.len() + page.batches.iter().map(measure_batch).sum::<usize>()) as u64;
+            self.progress.latest_page_rows = page.response.statistics.rows_scanned;
+            *byte_count += self.progress.latest_page_bytes;
         }
         if let Some(merger) = &mut self.merger {
             for batch in page.batches {

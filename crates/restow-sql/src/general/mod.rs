@@ -110,7 +110,7 @@ use futures::future::BoxFuture;
 use restow_types::{Error, LogicalType, Result};
 
 pub use self::bounded::measure_batch;
-pub(crate) use self::filter_conversion::{ConvertedFilter, convert_filter};
+pub(crate) use self::filter_conversion::{ConvertedFilter, convert_filter, create_double_call};
 pub use self::memory::{MAX_QUERY_MEMORY_BYTES, QueryMemory, SharedMemory};
 pub(crate) use self::node_functions::describe_definition;
 pub use self::node_functions::install_scan_functions;
@@ -121,7 +121,8 @@ pub use self::predicate::parse_predicate;
 pub(crate) use self::reusable::ReusablePlan;
 use self::session::{Catalog, SESSION};
 use self::stages::{DistributablePlan, SubplanLog};
-pub use self::stages::{StageOperators, WorkerLimits, WorkerPlan, hash_keys};
+pub use self::stages::{Partitioning, StageOperators, WorkerLimits, WorkerPlan, hash_columns};
+pub(crate) use self::stored_numbers::Destination;
 use self::subplans::SubplanRunner;
 use super::expansion::views::{Relation, ViewInliner, open_relation};
 use super::query::{QueryContext, QueryTable};

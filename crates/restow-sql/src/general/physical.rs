@@ -37,13 +37,13 @@ use super::ordinal_sorts::merge_ordinal_sort;
 use super::parallel::{distribute_batches, is_large, parallelize_operator};
 use super::probe_slices::slice_probe_input;
 use super::session::SESSION;
-use super::stages::is_order_column;
+use super::stages::{is_order_column, replace_stage_join};
 use crate::work_limits::get_query_limit_bytes;
 
 /// The size of an entry of a top-k's heap, without its key.
 const HEAP_ENTRY_BYTES: usize = 40;
 /// A larger heap, as for a large `OFFSET`, is slower than sorting all rows on several cores.
-const MAX_TOP_K_ROWS: usize = 1 << 20;
+pub(super) const MAX_TOP_K_ROWS: usize = 1 << 20;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -68,6 +68,7 @@ pub(super) fn create_physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Sen
         Arc::new(CombinePartialFinalAggregate::new()),
         Arc::new(NodeRule { name: "parallelize_operator", rewrite_node: parallelize_operator }),
         Arc::new(NodeRule { name: "replace_asof_join", rewrite_node: replace_asof_join }),
+        Arc::new(NodeRule { name: "replace_stage_join", rewrite_node: replace_stage_join }),
         Arc::new(NodeRule { name: "add_required_sorts", rewrite_node: add_required_sorts }),
         Arc::new(LimitPushdown::new()),
         Arc::new(NodeRule { name: "merge_ordinal_sort", rewrite_node: merge_ordinal_sort }),
