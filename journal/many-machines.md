@@ -17,6 +17,33 @@ Node processes on one machine had shown none of this: there a call costs a tenth
 | All senders of the row feed chose the same forwarder in each group. | 250 to 430 calls for each append, and more rerouted parts than used ones | See [the row feed](row-feed.md). |
 | Placement avoids the slowest quarter of the nodes, and balancing then moves containers to them. | 2,449 moves during the load, to the nodes that had none | None. Sealed containers do belong there, but each is written twice. |
 
+## Results
+
+[The second run](where-the-time-goes.md#again-with-those-changes) had all these changes at once, so their gains are known only by the counts that each affects.
+
+| Count | Before | After |
+|---|---|---|
+| Bytes that servers sent per byte of results, without appends | 1.8 | 1.3 |
+| The version wait without appends, at 4,800 concurrent queries | 131 ms | 46 ms |
+| Queries a second then, in the last 10 s | 35,000 | 92,000 |
+| The descriptors of a voter in a storm of connections | 20,000 | 2,900 |
+| Checks of the seal; of the leader, a second, while appends took about 30 s | 2,200; 3,800 | 920; 1,030 |
+| Rerouted parts of the feed, a second | 13,800 | 660 |
+| Loading | 111 s | 166 s, on other machines |
+
+## What stands in the way
+
+A one-core machine behind the tunnel handles about 2,000 calls a second. Once the leader of the table log or a voter of the directory is past that, four loops keep it there. None has been changed.
+
+| Loop | Evidence | Next step |
+|---|---|---|
+| Appends wait for the log, so their streams split. Each new container needs more calls to that log. | 8 splits in 22 s, at under 30 commits a second | Leave the log's time out of a stream's load. |
+| While the leader is suspected, each call asks the followers round after round. | 19 redirects for each lookup of append ids | One poll for the leader in each process, which all its calls share |
+| Every process reconnects 50 ms after a failure, and checks a suspected route with a new handshake every 700 ms. | 635 connections a second on one voter, with the node's own work at 12% of its core | Back off with the age of the failure, and in proportion to the cluster's size. |
+| Nodes with few queries read versions from the voters directly, and hedge to all five. | 800 of the leader's 1,100 calls a second were version reads. | Stop direct reads while the voters are slow. |
+
+Voters also hold partitions and containers like any other node. Giving them no other work, or larger machines, would raise the threshold without removing the loops.
+
 ## Options that were not built
 
 | Option | Why not |

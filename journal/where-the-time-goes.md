@@ -283,6 +283,20 @@ packet to a peer that a machine has not used for half a minute. The build was 51
 
 So the machines waited, each time for one of about 30 that were saturated. [Many machines](many-machines.md) has the causes and the changes.
 
+### Again, with those changes
+
+**The question.** Do index deltas, the relay tree's even fan-out, the handshake queue, shared polls and a feed with bounded calls end the collapse? The build was ff97d5e0, on other machines of the same size. No answer of 2.9 million was wrong.
+
+| Phase | Measured | Before | Use of the 460 cores | What they waited for |
+|---|---|---|---|---|
+| Loading | **166 s**; generators: 164; 166; 166 s | 111 s | Nodes 2%, tunnel and kernel 10%, stolen 3%, idle 84% | The table log: an id check took 731 ms. |
+| First index builds, beside 600 concurrent queries | Little progress for 50 s; 88% of the copies after 146 s. An append failed for 2 minutes, which ended the trial. | No progress | A voter of the directory: tunnel and kernel 48%, stolen 37%, the node 12% | That voter got 635 new connections a second, and 92% of all were reset. It kept 2,900 descriptors, not 20,000. |
+| 2,400 concurrent queries | **5,969 queries/s**; p50 262 ms, p99 2.3 s. An append: p50 32 s | 997, at 1,200 | Nodes 5%, tunnel and kernel 17%, stolen 3%, idle 74% | The table log's leader, which had no idle time: the node 20%, tunnel and kernel 50%, stolen 29%. An id check took 2.8 s. |
+| 4,800 concurrent queries, no appends | **66,531 queries/s**, and 92,000 in the last 10 s at a p99 of 127 to 144 ms. 457 timed out. | 31,556 | Nodes 22%, tunnel and kernel 29%, stolen 5%, idle 44% | The version, 46 ms of a scan's 53 on its node. Copies were still being built, and the timeouts were not traced. |
+
+**So the main job does not run on 460 one-core machines.** Without appends they answer 200 queries a second per core, which is under half of what 120 two-core machines do with appends, and miss the p99.
+[What stands in the way](many-machines.md#what-stands-in-the-way) is the load on the leader of the table log and on the directory's voters.
+
 ## The whole day
 
 **The question.** Do 120 machines get through 30 minutes at 70,000 queries a second, with a fault every minute, deletions, a slow scan under rewrites, herds and a hot block, with no wrong answer and no failed request?

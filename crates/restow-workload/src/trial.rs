@@ -179,9 +179,9 @@ impl Trial {
                         result: Err(error),
                     }
                 };
-                let is_timely =
-                    outcome.result.as_ref().is_ok_and(|sample| sample.latency <= trial.latency_limit);
-                counters.late.fetch_add(usize::from(!is_timely), Ordering::Relaxed);
+                // A prompt rejection is a miss, but leaves no backlog.
+                let is_late = !is_sent || outcome.end_time - send_time >= trial.latency_limit;
+                counters.late.fetch_add(usize::from(is_late), Ordering::Relaxed);
                 counters.in_flight.fetch_sub(1, Ordering::Relaxed);
                 Ok(outcome)
             }
