@@ -26,6 +26,15 @@ and more in the first, so the latencies say little. No query failed.
 | 40 | 1,580 and 63 ms | 4.1 and 2.8 ms | 6.3 and 7.7 |
 | 600 | 1,266 and 87 ms | 3.6 and 2.7 ms | 4.8 and 7.9 |
 
+A release build on an idle machine of 32 cores, with 60 million rows on 12 nodes, ran each case three times in turn. None of 21,600 queries failed.
+
+| Tokens | Median latency | 99th percentile | The gateway's CPU time a query |
+|---|---|---|---|
+| 40 | 20.0, 19.6 and 19.3 ms | 35, 3,402 and 34 ms | 3.0 to 3.1 ms |
+| 600 | 19.4, 20.5 and 18.4 ms | 35, 35 and 34 ms | 3.0 to 3.2 ms |
+
+The cause of the one slow percentile is unknown. The machine's processors waited 11 s in total for their host during these runs.
+
 ## Limits
 
 600 tokens with 600 different sets of rights, or that all write, still have their own connections. The organizer of a group commits under the name

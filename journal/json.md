@@ -71,7 +71,8 @@ were not built separately, so the last column names those that a query uses.
 | Joined `unnest` | Not measured | 6,113 | 159 | 235 | No join |
 
 After step 2, the label filter still compared strings for two fifths of its time: a short last chunk of elements has no dictionary, and its whole zone
-lost the codes. Such a chunk now adds its values to the entries.
+lost the codes. Such a chunk now adds its values to the entries, which took the ratio from 1.25 to 0.55, though on another machine.
+[The final ratios](../docs/benchmarks.md#json-arrays-and-the-gateway) are below 1 in every run, except that of one element of short arrays, which is a tie.
 
 Where the time went after step 1:
 
