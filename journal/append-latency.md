@@ -235,6 +235,21 @@ So the slowest appends are slow in every stage on one machine, and no stage is l
 - A producer could connect to the next container's leader ahead of the seal.
 - Three times the capacity was not run on these machines.
 
+## The first seconds of a load
+
+On 120 machines the first 5 s of most trials had appends of 0.5 to 1.5 s, and those of the first build up to 4.2 s. With 12 local processes the slowest appends took 0.3 to 1.1 s, all
+before any index existed, and 31 to 274 ms during the build itself. Wrong guess: the build. The slow ones spent their time in every stage on one leader, so I sampled the kernel
+stacks of the nodes' blocked threads.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A node moves its heap to huge pages when its caches first fill. Each `MADV_COLLAPSE` takes the address space's write lock, waits for a page fault of a preempted scan at nice 10, and blocks the faults of all other threads. | The top five stacks. In the worst second, 6.6 network threads of 10 nodes were blocked on average. | It collapses only while less than one thread waits for a core, and stops after one slow call. The append p99 of the first 5 s fell to 69 ms, from 286, 455, 817 and 1,119 ms; one run after, under varying load. |
+| The table of file descriptors doubles as clients connect, and each doubling waits for an RCU grace period | `expand_files` under `accept` | The node grows it at its start. Not isolated. |
+| A producer's first append read the whole container list, 7.5 MB for 5,000 containers, and so did each one that fell back from a single call after a pause | By reading | Appends read only the definition and the open containers, in every path. Producers also connect ahead to the next leaders. Not measured at full size. |
+| A step of load waited 2.25 s for its split: a report, a review to plan, and another to seal | By reading | Each report can start a review, so it takes about 0.5 s. Not measured at full size. |
+
+Keeping idle streams would avoid the step too. It was not done, since a later sequential writer would lose the order of its row ids.
+
 ## Small segments behind a hung merge
 
 The test of a congested majority passed on a loaded machine and timed out on a quiet one, with 210 MiB in each of the two nodes whose writes hung. A segment

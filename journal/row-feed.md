@@ -49,6 +49,24 @@ up to 0.6 s, 1.3 million rows a second were offered and 0.6 million committed, b
 before their split, and were fetched by every node; queries had a p99 of 1 s before and 8 s after, in one run each under different load. The next step is one queue for openings and
 large blocks, whose timeout admits only if that queue has not moved, and otherwise answers `Busy`.
 
+BACKPRESSURE
+
+## On 460 machines
+
+With 460 one-core nodes, appends alone committed 20 of 58 a second. The one stream's leader split each block into 460 parts and made 43 calls for it, and its bytes were too few for a split of
+the stream. All senders chose the same 22 forwarders, which each made 1,200 calls a second and missed the 15 ms after which a part is sent again, so more parts were rerouted than used.
+
+| Option | Verdict |
+|---|---|
+| Rotate the forwarder over time | Not built. The node whose turn it is has the same load, and each leader needs a connection to every node. |
+| A longer interval for every link | Not built. It delays the rows of a light load too, and queries wait for them. |
+| **A forwarder for each 6 nodes of a group, chosen by the sender's id** | Chosen. The leader's own group has one too, which halves the leader's calls. |
+| **A budget of 1,000 small calls a second for each core** | Chosen. Links then wait, and batch, only when the node needs it. |
+| **Reroute after three times the usual duration, and for one call in ten** | Chosen |
+| **Count 256 bytes for each node in an append's cost** | Chosen. That load then gets 8 streams. |
+
+None was measured by itself. Below the budget, an append still makes one call for each node: 58 appends a second are further apart than any interval that queries could wait for.
+
 ## Large appends
 
 Pushing early is not enough: decoding and flushing 10 million rows after the commit takes seconds, and a lookup without a time bound must wait for it. So from its
@@ -92,7 +110,7 @@ Splitting on a follower was not built: it adds a hop to the rows' path, and the 
 
 ## The cost of upkeep
 
-The goal is 1 µs of node CPU time a row for two indexes with two copies, and it is not met. On 120 machines that were offered 5 million rows a second, the threads that
+[A later design](index-upkeep.md) replaced the one measured here. The goal is 1 µs of node CPU time a row for two indexes with two copies, and it is not met. On 120 machines that were offered 5 million rows a second, the threads that
 split, flush, merge and move partitions took **3.2 µs** a row with 1,634 copies, against 6.2 µs with 1,178. That is one run each, on other machines, and also has the faster
 float encoding. The servers wrote 22 bytes for each compressed byte appended, against 20, with the balancer's copies.
 

@@ -103,7 +103,7 @@ The batching of a node's calls to the table log has no measurement of its own. I
 
 ## Next steps
 
-- Measure three times the capacity on 120 machines. [Small appends](append-latency.md#on-120-machines) were measured up to 5 million rows a second.
+- Measure three times the capacity on 120 machines; [the row feed](row-feed.md#at-three-times-the-capacity) has it for one. [Small appends](append-latency.md#on-120-machines) were measured up to 5 million rows a second.
 - Streams are chosen by hash, so large appends collide: with as many in flight as streams, about a third of the streams are idle.
 - A merge leaves each idle stream's container sealed and possibly empty, and unused pending containers stay until later seals open them. Nothing removes
   an empty container but retention.

@@ -18,6 +18,9 @@ const GRACE_PERIOD: Duration = Duration::from_secs(3);
 const MIN_OVERLOAD_DURATION: Duration = Duration::from_secs(1);
 /// A producer with up to this many appends in flight is never rejected, even while it is still filling its pool.
 const MIN_APPEND_LIMIT: usize = 64;
+/// After its first rejection, a producer may have as many appends as are admitted in this time, and at least this many.
+const TARGET_WAIT: Duration = Duration::from_secs(1);
+const MIN_ADAPTED_LIMIT: usize = 8;
 
 #[derive(Default)]
 struct Backlog {
@@ -30,13 +33,18 @@ struct Overload {
     end_time: Instant,
     max_append_count: usize,
     latest_wait: Duration,
+    has_rejection: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Backlogs(Mutex<HashMap<TableId, Weak<Mutex<Backlog>>>>);
 
 /// Counts an append until it is dropped.
-pub(crate) struct BacklogEntry(Arc<Mutex<Backlog>>);
+pub(crate) struct BacklogEntry {
+    backlog: Arc<Mutex<Backlog>>,
+    /// The count that included it at its start.
+    position: usize,
+}
 
 impl Backlogs {
     /// Fails with `Overloaded`, before the append has cost anything.
@@ -48,44 +56,54 @@ impl Backlogs {
             backlogs.insert(table, Arc::downgrade(&backlog));
             backlog
         });
-        let mut backlog = shared.lock();
-        if let Some(overload) = &backlog.overload
+        let Backlog { append_count, overload } = &mut *shared.lock();
+        if let Some(overload) = overload
             && (overload.start_time + GRACE_PERIOD..overload.end_time).contains(&now)
-            && backlog.append_count >= overload.max_append_count
+            && *append_count >= overload.max_append_count
         {
+            overload.has_rejection = true;
+            overload.end_time = overload.end_time.max(now + MIN_OVERLOAD_DURATION);
             let cause = format_args!(
-                "the table takes appends more slowly than this client starts them, and {} are waiting",
-                backlog.append_count
+                "the table takes appends more slowly than this client starts them, and {append_count} are waiting"
             );
             return Err(Error::with_retry_delay(cause, overload.latest_wait));
         }
-        backlog.append_count += 1;
-        Ok(BacklogEntry(shared.clone()))
+        *append_count += 1;
+        Ok(BacklogEntry { backlog: shared.clone(), position: *append_count })
     }
 }
 
 impl BacklogEntry {
     /// Records that the append has been admitted after `wait`.
     pub fn record_wait(&self, wait: Duration, now: Instant) {
+        let Backlog { append_count, overload } = &mut *self.backlog.lock();
+        overload.take_if(|overload| overload.end_time <= now);
+        if let Some(overload) = overload.as_mut().filter(|overload| overload.has_rejection) {
+            // Little's law. One append moves the limit only a part of the way.
+            let limit = self.position as f64 * TARGET_WAIT.div_duration_f64(wait.max(MAX_NORMAL_WAIT));
+            overload.max_append_count =
+                (3 * overload.max_append_count + limit as usize).div_ceil(4).max(MIN_ADAPTED_LIMIT);
+        }
         if wait <= MAX_NORMAL_WAIT {
             return;
         }
-        let Backlog { append_count, overload } = &mut *self.0.lock();
         let end_time = now + wait.max(MIN_OVERLOAD_DURATION);
-        // The count of a producer with a fixed pool is a little lower between two of its appends.
-        let max_append_count = (*append_count + *append_count / 4).max(MIN_APPEND_LIMIT);
-        *overload = Some(match overload.take().filter(|overload| now < overload.end_time) {
-            Some(overload) => {
-                Overload { end_time: end_time.max(overload.end_time), latest_wait: wait, ..overload }
-            }
-            None => Overload { start_time: now, end_time, max_append_count, latest_wait: wait },
+        let overload = overload.get_or_insert_with(|| Overload {
+            start_time: now,
+            end_time,
+            // The count of a producer with a fixed pool is a little lower between two of its appends.
+            max_append_count: (*append_count + *append_count / 4).max(MIN_APPEND_LIMIT),
+            latest_wait: wait,
+            has_rejection: false,
         });
+        overload.end_time = overload.end_time.max(end_time);
+        overload.latest_wait = wait;
     }
 }
 
 impl Drop for BacklogEntry {
     fn drop(&mut self) {
-        self.0.lock().append_count -= 1;
+        self.backlog.lock().append_count -= 1;
     }
 }
 
@@ -100,6 +118,7 @@ mod tests {
     /// Serves one append in each step, after starting as many as `count_arrivals` returns for the step and the backlog.
     /// Returns the number of rejections, and the wait of each served append.
     fn simulate_queue(
+        service_time: Duration,
         step_count: u32,
         count_arrivals: impl Fn(u32, usize) -> usize,
     ) -> (usize, Vec<Duration>) {
@@ -109,7 +128,7 @@ mod tests {
         let mut rejected_count = 0;
         let mut waits = Vec::new();
         for step in 0..step_count {
-            let now = start + step * SERVICE_TIME;
+            let now = start + step * service_time;
             for _ in 0..count_arrivals(step, queue.len()) {
                 match backlogs.add_append(TableId(0), now) {
                     Ok(entry) => queue.push_back((entry, now)),
@@ -127,15 +146,23 @@ mod tests {
     #[test]
     fn a_producer_that_waits_for_its_appends_is_never_rejected() {
         for concurrency in [1, 100, 5000] {
-            let (rejected_count, waits) = simulate_queue(10_000, |_, length| concurrency - length);
+            let (rejected_count, waits) =
+                simulate_queue(SERVICE_TIME, 10_000, |_, length| concurrency - length);
             assert_eq!((rejected_count, waits.len()), (0, 10_000));
         }
     }
 
     #[test]
+    fn the_backlog_of_slow_appends_shrinks_to_a_few() {
+        let (_, waits) = simulate_queue(10 * SERVICE_TIME, 600, |_, _| 3);
+        assert_eq!(waits.len(), 600);
+        assert!(waits[200..].iter().all(|wait| *wait < Duration::from_secs(2)), "{waits:?}");
+    }
+
+    #[test]
     fn three_times_the_capacity_is_served_at_capacity_and_leaves_a_short_backlog() {
         let (rejected_count, waits) =
-            simulate_queue(6500, |step, _| if step < 6000 { 3 } else { step as usize % 2 });
+            simulate_queue(SERVICE_TIME, 6500, |step, _| if step < 6000 { 3 } else { step as usize % 2 });
         assert!(
             rejected_count > 11_000 && waits.len() > 6000,
             "{rejected_count} rejected, {} served",

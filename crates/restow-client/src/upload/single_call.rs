@@ -1,6 +1,7 @@
 //! Sends an append of one small block with its commit. Whatever is unusual falls back to the separate calls of an upload.
 
 use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use restow_protocol::messages::append_stages::AppendStage;
 use restow_protocol::messages::container::{AppendUpload, CommitAppend, CommitAppendResponse};
@@ -46,6 +47,7 @@ impl Upload {
                 Ok(CommitAppendResponse::Committed { commit, stages }) => {
                     pool.record_leader(group, leader);
                     self.published = Some(commit);
+                    self.backlog_entry.iter().for_each(|it| it.record_wait(Duration::ZERO, Instant::now()));
                     self.timer.finish_stage_around(AppendStage::Network, stages);
                     self.timer.trace.leader = Some(leader);
                     return Ok(());

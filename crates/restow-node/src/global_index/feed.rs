@@ -41,7 +41,7 @@ const MIN_BULK_ROW_COUNT: u64 = 1 << 19;
 /// The parts of a block are taken to have this many times its bytes, until it has been split.
 const SPLIT_GROWTH_FACTOR: usize = 4;
 /// The parts of one container's admitted appends may take this share of the memory for new rows.
-const ADMISSION_DIVISOR: usize = 2;
+const ADMISSION_DIVISOR: usize = 4;
 /// Up to this many nodes get their parts directly.
 const MAX_DIRECT_NODE_COUNT: usize = 16;
 /// So does a part of this size, whose bytes cost more than a call.

@@ -24,6 +24,8 @@ pub(super) const SMALL_MERGE_DIVISOR: u64 = 16;
 const STREAMING_MERGE_DIVISOR: u64 = 4;
 /// The running spills hold this share of it in all. They wait for no build, since appends would then wait for them.
 pub(super) const SPILL_DIVISOR: usize = 2;
+/// Flushes and spills are urgent while the rows that wait for them have this share of the memory for new rows.
+const URGENT_BACKLOG_DIVISOR: usize = 16;
 /// A smaller job costs less than the calls that fetch its output.
 const MIN_SHARED_JOB_BYTES: u64 = 512 << 10;
 
@@ -42,6 +44,14 @@ enum Step {
 impl GlobalIndexService {
     pub(super) fn get_spill_bytes(&self) -> u64 {
         (self.build_bytes / SPILL_DIVISOR) as u64
+    }
+
+    /// A node that fell behind until it dropped rows would cost the others far more than these jobs cost its queries.
+    pub(super) fn choose_maintenance_workers(&self) -> &WorkerPool {
+        match self.sum_unflushed_bytes(|_| true) > self.new_row_bytes / URGENT_BACKLOG_DIVISOR {
+            true => &self.urgent_maintenance_workers,
+            false => &self.maintenance_workers,
+        }
     }
 
     fn get_small_merge_bytes(&self) -> u64 {
@@ -175,7 +185,7 @@ impl IndexFollower {
     pub(super) async fn flush_copy(&self, copy: &Arc<PartitionCopy>) {
         let spill_bytes = self.service.get_spill_bytes();
         let flush = move |copy: &PartitionCopy| copy.store.flush_new_rows(spill_bytes);
-        self.run_maintenance(&self.service.maintenance_workers, copy, flush).await;
+        self.run_maintenance(self.service.choose_maintenance_workers(), copy, flush).await;
     }
 
     pub(super) async fn spill_copy(&self, copy: &Arc<PartitionCopy>) {
@@ -186,7 +196,7 @@ impl IndexFollower {
         let _permit = service.spill_permits.acquire_many(kibibytes as u32).await;
         if !inputs.is_empty() {
             let spill = move |copy: &PartitionCopy| copy.store.spill_segments(&inputs);
-            self.run_maintenance(&service.maintenance_workers, copy, spill).await;
+            self.run_maintenance(service.choose_maintenance_workers(), copy, spill).await;
         }
     }
 

@@ -94,6 +94,8 @@ pub struct GlobalIndexService {
     build_workers: WorkerPool,
     /// For flushes and small merges. Each query pays for a backlog of them, so they wait for no build.
     maintenance_workers: WorkerPool,
+    /// For the same while they are behind. They have the priority of the appends that cause them.
+    urgent_maintenance_workers: WorkerPool,
     /// All of them together allow builds and merges to hold `build_bytes` of decoded rows.
     build_permits: Semaphore,
     /// The same for the fills of copies that have fallen behind.
@@ -147,6 +149,11 @@ impl GlobalIndexService {
             maintenance_workers: WorkerPool::new(
                 "partition maintenance",
                 Priority::Low,
+                thread_count.div_ceil(2),
+            ),
+            urgent_maintenance_workers: WorkerPool::new(
+                "partition maintenance, urgent",
+                Priority::Normal,
                 thread_count.div_ceil(2),
             ),
             build_permits: Semaphore::new(build::CONCURRENT_SLICE_COUNT as usize),
@@ -247,16 +254,15 @@ impl GlobalIndexService {
 
     async fn read_segment_block(self: Arc<Self>, request: ReadSegmentBlock) -> Result<((), Bytes)> {
         let copy = self.find_copy(request.table, request.partition)?;
-        let read_block = move || {
-            let contents = copy.store.get_contents();
-            let mut segments = contents.get_segments().iter().map(|segment| &segment.blocks);
-            let blocks = segments.find(|blocks| blocks.manifest.hash == request.segment);
-            let (blocks, block) = blocks
-                .and_then(|blocks| Some((blocks, blocks.manifest.find_block(request.block)?)))
-                .ok_or_else(|| Error::unavailable(format!("segment {} has been merged", request.segment)))?;
-            Ok(((), blocks.read_block(block)?.bytes))
-        };
-        self.source_workers.run_job(read_block).await
+        let contents = copy.store.get_contents();
+        let mut segments = contents.get_segments().iter().map(|segment| &segment.blocks);
+        let blocks = segments.find(|blocks| blocks.manifest.hash == request.segment);
+        let (blocks, block) = blocks
+            .and_then(|blocks| Some((blocks.clone(), blocks.manifest.find_block(request.block)?.clone())))
+            .ok_or_else(|| Error::unavailable(format!("segment {} has been merged", request.segment)))?;
+        // Another copy's tail waits for a buffered segment, which needs no disk.
+        let workers = if blocks.buffer_time.is_some() { &self.urgent_workers } else { &self.source_workers };
+        workers.run_job(move || Ok(((), blocks.read_block(&block)?.bytes))).await
     }
 
     /// Reads the table's version if this node's indexes are older than `indexes_version`.

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use restow_partition::{PreparedSegment, RowSlice};
 use restow_protocol::messages::index_feed::{BlockPart, PushRows};
+use restow_protocol::page_payload::get_decoded_size;
 use restow_state::table::AppendedBlock;
 use restow_types::{ContainerId, ContentHash, NodeId, PartitionId, Result, RowIdSet, TableId};
 
@@ -30,6 +31,9 @@ const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A node is congested at this share of the unflushed bytes at which it takes no more rows. The busiest nodes must not
 /// reach those before most are congested.
 const CONGESTION_DIVISOR: usize = 4;
+/// A part counts toward that from its arrival, so that its sender learns of it in the response. An older one that is still
+/// not published can belong to an aborted append.
+const EXPECTED_PUBLICATION_TIME: Duration = Duration::from_millis(500);
 /// The parts of a large append become segments only if those have this many rows on average.
 const MIN_PREPARED_SEGMENT_ROW_COUNT: usize = 512;
 
@@ -55,6 +59,11 @@ impl StagedPart {
         self.rows.sum_bytes() + self.segments.iter().flatten().map(|(_, it)| it.sum_bytes()).sum::<usize>()
     }
 
+    /// Returns the bytes that it adds to the tails.
+    fn sum_decoded_bytes(&self) -> usize {
+        self.rows.batches.iter().map(|batch| get_decoded_size(&batch.payload)).sum()
+    }
+
     /// Returns `None` if `state` lacks one of the partitions.
     fn prepare_segments(mut rows: BlockPart, state: &FollowerState) -> Result<Option<Self>> {
         let mut segments = Vec::new();
@@ -78,9 +87,23 @@ impl StagedPart {
 pub(super) struct StagedParts {
     parts: HashMap<(TableId, ContentHash), (Instant, StagedPart)>,
     byte_count: usize,
+    /// The arrival time, key and decoded size of the latest parts, apart from those of large appends.
+    recent_parts: VecDeque<(Instant, (TableId, ContentHash), usize)>,
 }
 
 impl StagedParts {
+    /// Returns the decoded size of the parts that are about to be published.
+    fn sum_expected_bytes(&mut self) -> usize {
+        let Self { parts, recent_parts, .. } = self;
+        while recent_parts
+            .pop_front_if(|(time, key, _)| {
+                !parts.contains_key(key) || time.elapsed() >= EXPECTED_PUBLICATION_TIME
+            })
+            .is_some()
+        {}
+        recent_parts.iter().filter(|(_, key, _)| parts.contains_key(key)).map(|(.., size)| size).sum()
+    }
+
     /// Evicts the oldest parts beyond `max_bytes`.
     fn add_part(&mut self, part: StagedPart, max_bytes: usize) {
         let key = (part.rows.table, part.rows.block_hash);
@@ -192,13 +215,14 @@ impl GlobalIndexService {
             parts.into_iter().partition(|part| part.destination == self.node.id);
         other_parts.into_iter().for_each(|part| self.links.send_to_group([part], None));
         let bulk_parts = Vec::from_iter(own_parts.iter().filter(|it| is_bulk && fills_segments(it)).cloned());
-        own_parts.into_iter().for_each(|part| self.get_follower(part.table).stage_part(part));
+        own_parts.into_iter().for_each(|part| self.get_follower(part.table).stage_part(part, is_bulk));
         try_join_all(bulk_parts.into_iter().map(|part| self.prepare_part(part))).await?;
         let mut congested_nodes = self.links.backlog.borrow().list_congested_links();
         congested_nodes.retain(|node| *node != self.node.id);
         // One slow primary must not make the nodes of all its secondaries look congested.
         let unflushed_bytes =
             self.sum_unflushed_bytes(|it| it.waiting_job_count.load(Ordering::Relaxed) == 0);
+        let unflushed_bytes = unflushed_bytes + self.staged_parts.lock().sum_expected_bytes();
         // A node whose disk has failed would never drain.
         if unflushed_bytes > self.new_row_bytes / CONGESTION_DIVISOR && self.check_disk().is_ok() {
             congested_nodes.push(self.node.id);
@@ -229,7 +253,7 @@ impl GlobalIndexService {
 }
 
 impl IndexFollower {
-    fn stage_part(&self, part: BlockPart) {
+    fn stage_part(&self, part: BlockPart, is_bulk: bool) {
         let _update_guard = self.is_stopped.lock();
         let state = self.get_state();
         // A part that arrives before its publication finds every copy complete.
@@ -248,7 +272,13 @@ impl IndexFollower {
                 self.report_new_rows(state);
             }
             None => {
-                self.service.staged_parts.lock().add_part(part.into(), self.service.new_row_bytes);
+                let key = (part.table, part.block_hash);
+                let part = StagedPart::from(part);
+                let mut staged = self.service.staged_parts.lock();
+                staged
+                    .recent_parts
+                    .extend((!is_bulk).then(|| (Instant::now(), key, part.sum_decoded_bytes())));
+                staged.add_part(part, self.service.new_row_bytes);
                 self.read_wakeup.notify_one();
             }
         }
@@ -299,14 +329,16 @@ impl IndexFollower {
 
     /// Leaves `part` to `fill` if the queue is full.
     fn queue_part(&self, part: PublishedPart) {
-        if self.sum_queued_bytes() < self.service.new_row_bytes {
-            self.part_queue.lock().push_back((Instant::now(), part));
+        let mut queue = self.part_queue.lock();
+        if queue.iter().map(|(_, part)| part.part.sum_bytes()).sum::<usize>() < self.service.new_row_bytes {
+            queue.push_back((Instant::now(), part));
             self.part_wakeup.notify_one();
         }
     }
 
+    /// Returns the decoded size.
     pub(super) fn sum_queued_bytes(&self) -> usize {
-        self.part_queue.lock().iter().map(|(_, part)| part.part.sum_bytes()).sum()
+        self.part_queue.lock().iter().map(|(_, part)| part.part.sum_decoded_bytes()).sum()
     }
 
     fn add_part_or_warn(&self, state: &FollowerState, part: PublishedPart) {

@@ -11,7 +11,7 @@ use restow_types::{Error, Lineage, NodeId, Result, RowIdSet, SegmentHeader};
 use tokio::time::timeout;
 
 use super::merge::SMALL_MERGE_DIVISOR;
-use super::{GlobalIndexService, IndexFollower, PartitionCopy, run_while_ok};
+use super::{FollowerState, GlobalIndexService, IndexFollower, PartitionCopy, run_while_ok};
 use crate::process::metrics::metric;
 
 /// A secondary waits this long for a flush or a spill. It waits for a merge while the primary is healthy.
@@ -31,6 +31,19 @@ impl Drop for WaitGuard<'_> {
     }
 }
 
+impl FollowerState {
+    /// Returns the node that runs the jobs of the partition of `copy`, which this module calls its primary. Copies that
+    /// were created together have the least node as theirs, so the jobs of such partitions are spread by id instead.
+    fn find_encoding_node(&self, copy: &PartitionCopy) -> Option<NodeId> {
+        let index = self.find_index(copy)?;
+        let partition = index.get_partition(copy.id)?;
+        Some(match partition.primary_node.is_none() && index.primary_only_rows.is_none() {
+            true => partition.nodes[copy.id.0 as usize % partition.nodes.len()],
+            false => partition.get_primary_node(),
+        })
+    }
+}
+
 impl GlobalIndexService {
     pub(super) async fn share_maintenance(
         self: Arc<Self>,
@@ -41,8 +54,8 @@ impl GlobalIndexService {
         // Two copies that each took the other for the primary would wait for each other.
         let check_copy = || {
             self.check_disk_failure_duration()?;
-            let has_lineage = follower.get_state().is_some_and(|state| state.snapshot.lineage == lineage);
-            (has_lineage && copy.is_built() && copy.is_primary.load(Ordering::Relaxed))
+            let state = follower.get_state().filter(|state| state.snapshot.lineage == lineage);
+            (copy.is_built() && state.and_then(|state| state.find_encoding_node(&copy)) == Some(self.node.id))
                 .then_some(())
                 .ok_or_else(|| self.create_missing_copy_error(partition))
         };
@@ -100,9 +113,7 @@ impl IndexFollower {
     ) -> bool {
         let service = &self.service;
         let Some(state) = self.get_state().filter(|_| copy.is_built()) else { return false };
-        let partition = state.find_index(copy).and_then(|index| index.get_partition(copy.id));
-        let Some(primary) = partition.map(|it| it.get_primary_node()).filter(|it| *it != service.node.id)
-        else {
+        let Some(primary) = state.find_encoding_node(copy).filter(|it| *it != service.node.id) else {
             return false;
         };
         let lineage = state.snapshot.lineage;
@@ -174,7 +185,7 @@ impl IndexFollower {
         if timeout(COVERAGE_TIMEOUT, is_covered).await.is_err() {
             return Ok(false);
         }
-        let workers = &service.maintenance_workers;
+        let workers = service.choose_maintenance_workers();
         let mut writer = copy.store.create_writer().with_buffer_time(is_buffered.then(Instant::now));
         for descriptor in &header.manifest.blocks {
             let bytes = self.read_segment_block(copy.id, primary, header, descriptor.id).await?;

@@ -239,9 +239,8 @@ async fn secondary_copies_adopt_the_segments_of_their_primaries_and_flush_alone_
         fixture.append_ids(end.replace(end.get() + APPEND_ROWS)..end.get()).await;
         fixture.read_metric(index, &format!("restow_secondary_jobs_total {outcome}")).await
     };
-    let list_nodes = |partition: &Partition| {
-        let primary = partition.get_primary_node();
-        [primary, *partition.nodes.iter().find(|node| **node != primary).unwrap()].map(|it| it.0 as usize - 1)
+    let list_nodes = |Partition { id, nodes, .. }: &Partition| {
+        [0, 1].map(|offset| nodes[(id.0 as usize + offset) % 2].0 as usize - 1)
     };
     let pairs = Vec::from_iter(fixture.list_partitions().await.iter().map(list_nodes));
     for &[_, index] in &pairs {
@@ -265,6 +264,34 @@ async fn secondary_copies_adopt_the_segments_of_their_primaries_and_flush_alone_
         .await;
     fixture.assert_row_count(end.get()).await;
     fixture.assert_copies_are_exact().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_stay_exact_when_nodes_fail_during_adoptions_and_with_buffered_rows() {
+    const APPEND_ROWS: i64 = 120_000;
+    let options = ClusterOptions { memory_limit_bytes: Some(1 << 30), ..Default::default() };
+    let mut fixture = Fixture::start_with_fixed_layout(options).await;
+    fixture.create_table(1 << 20).await;
+    fixture.create_index([1, 2, 3, 4].map(|id| vec![NodeId(id), NodeId(id % 4 + 1)])).await;
+    let mut end = 0;
+    let mut adopted_count = 0.0;
+    for (step, node) in [0, 1, 2, 3, 1, 0].into_iter().enumerate() {
+        // The last of these appends leaves flushes running.
+        for _ in 0..5 + step % 3 {
+            fixture.assert_row_count(end).await;
+            fixture.append_ids(end..end + APPEND_ROWS).await;
+            end += APPEND_ROWS;
+        }
+        adopted_count += fixture.read_metric(node, "restow_secondary_jobs_total adopted").await;
+        match step % 3 {
+            2 => fixture.cluster.wipe_node(node).unwrap(),
+            _ => fixture.cluster.kill_node(node),
+        }
+        fixture.cluster.restart_stopped_nodes().await.unwrap();
+        fixture.assert_copies_are_exact().await;
+    }
+    fixture.assert_row_count(end).await;
+    assert!(adopted_count > 0.0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
