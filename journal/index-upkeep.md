@@ -57,8 +57,6 @@ about 1.1 copies and the other 2, so adoption could save only one of three copie
 
 Secondaries adopted 39 outputs a second, and repeated no job.
 
-RESULTS
-
 ## What stands in the way
 
 Each index still encodes a row twice, which with the split and the tails is above 1 µs. The next steps are the cheaper first encoding, and a spill that takes the tail directly.

@@ -49,7 +49,23 @@ up to 0.6 s, 1.3 million rows a second were offered and 0.6 million committed, b
 before their split, and were fetched by every node; queries had a p99 of 1 s before and 8 s after, in one run each under different load. The next step is one queue for openings and
 large blocks, whose timeout admits only if that queue has not moved, and otherwise answers `Busy`.
 
-BACKPRESSURE
+## At three times the capacity
+
+`bench/measure_ingest.py` finds the peak with a closed loop, and then offers three times that, beside 200 queries a second. Appends now wait for the feed in the leader's one
+queue, and get a retry delay after 3 s. They pass an overload only once it has lasted 5 s without a break, which working nodes do not cause.
+
+That alone was not enough. With 12 nodes of 768 MiB on 4 cores of a machine that was twice oversubscribed, 78% of the peak was committed, and 41% of the queries failed.
+
+| Cause | Change |
+|---|---|
+| A node reported congestion only after the publication, so all leaders sent their whole windows whenever it cleared | A part counts from its arrival, by its decoded size. The threshold is half as high, and a table with indexes has a smaller window. |
+| Secondaries stopped waiting for their primaries at half of the memory, so three jobs in four were repeated when CPU time was scarcest | They wait until the tails are full. |
+| Every flush woke the fills, which fetched rows that were still on their way | It starts the grace period, and rows that are only queued start no fill. |
+| A copy that had been bypassed counted as built only at a moment without a queued part, which under steady appends seldom comes | Queued parts no longer count. |
+| Each rejected producer kept 64 appends waiting, which was 13 s of work in all | After its first rejection, its limit follows Little's law for a wait of 1 s. |
+
+Failed: running flushes at normal priority from a sixteenth of the memory on. The peak rose from 0.9 to 1.1 million rows a second, but scans at nice 10 then waited behind them, and the
+queries' median rose from 10 to 44 ms. Only a node that is far behind the others now does so.
 
 ## On 460 machines
 

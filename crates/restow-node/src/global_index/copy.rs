@@ -20,8 +20,9 @@ pub struct PartitionCopy {
     pub(super) schema: SchemaRef,
     /// As of the latest version that the node has read.
     pub(super) is_primary: AtomicBool,
-    /// The row ids that running fills will add.
+    /// The row ids that running fills and queued parts will add.
     pub(super) claimed_row_ids: Mutex<RowIdSet>,
+    pub(super) running_fill_count: AtomicUsize,
     /// The rows that it leaves out, or left out until lately. Queries do not wait for them.
     pub(super) optional_row_ids: Mutex<RowIdSet>,
     /// Whether a fill is adding some of those.
@@ -48,6 +49,7 @@ impl PartitionCopy {
             store,
             is_primary: AtomicBool::new(true),
             claimed_row_ids: Mutex::default(),
+            running_fill_count: AtomicUsize::new(0),
             optional_row_ids: Mutex::default(),
             is_extending: AtomicBool::new(false),
             are_files_loaded: AtomicBool::new(false),

@@ -72,10 +72,12 @@ impl IndexFollower {
                 }
                 let missing = row_ids.to_difference(contents.get_coverage());
                 let unclaimed = missing.to_difference(&claimed);
-                if claimed.is_empty() && missing.is_empty() {
+                // Under steady appends some parts are always queued, and queries can wait for those.
+                let is_filling = copy.running_fill_count.load(Ordering::Relaxed) > 0;
+                if !is_filling && unclaimed.is_empty() && !copy.is_built() {
                     copy.set_built(true);
                     self.merge_wakeup.notify_one();
-                } else if !claimed.is_empty() && !copy.is_built() {
+                } else if is_filling && !copy.is_built() {
                     // No query waits, so one later fill takes all the rows that are missed until the running ones end.
                 } else if may_defer && copy.is_built() && !unclaimed.is_empty() {
                     deferral_end.get_or_insert_with(|| {
@@ -84,6 +86,7 @@ impl IndexFollower {
                     });
                 } else if !unclaimed.is_empty() {
                     *claimed = claimed.to_union(&unclaimed);
+                    copy.running_fill_count.fetch_add(1, Ordering::Relaxed);
                     groups.entry((copy.index, unclaimed)).or_default().push(copy.clone());
                 }
             }
@@ -106,6 +109,7 @@ impl Fill {
         for copy in &self.copies {
             let mut claimed = copy.claimed_row_ids.lock();
             *claimed = claimed.to_difference(&self.row_ids);
+            copy.running_fill_count.fetch_sub(1, Ordering::Relaxed);
         }
     }
 

@@ -64,7 +64,7 @@ pub struct IndexFollower {
     pub(super) read_wakeup: Notify,
     pub(super) part_wakeup: Notify,
     /// Notified when a copy lacks rows that are probably on their way.
-    lag_wakeup: Notify,
+    pub(super) lag_wakeup: Notify,
     pub(super) fill_wakeup: Notify,
     pub(super) flush_wakeup: Notify,
     pub(super) merge_wakeup: Notify,
@@ -229,7 +229,7 @@ impl IndexFollower {
             self.lag_wakeup.notified().await;
             let Some(state) = self.get_state() else { continue };
             sleep(PUSH_GRACE_PERIOD.max(PUSH_GRACE_PERIOD_PER_NODE * state.node_count as u32)).await;
-            if state.needs_fill() {
+            if state.lacks_unclaimed_rows() {
                 self.fill_wakeup.notify_one();
             }
         }
@@ -389,6 +389,15 @@ impl FollowerState {
             !copy.is_built()
                 || !(coverage.contains_set(row_ids)
                     || coverage.contains_set(&self.select_required_rows(copy, row_ids)))
+        })
+    }
+
+    /// Like [`Self::needs_fill`], but a fill that starts for rows which are only queued would fetch the newest ones too.
+    fn lacks_unclaimed_rows(&self) -> bool {
+        self.copies.values().any(|copy| {
+            let required = self.select_required_rows(copy, &self.outline.summary.row_ids);
+            let unclaimed = required.to_difference(&copy.claimed_row_ids.lock());
+            !copy.is_built() || !copy.store.get_contents().get_coverage().contains_set(&unclaimed)
         })
     }
 

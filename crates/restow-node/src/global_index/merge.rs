@@ -24,8 +24,9 @@ pub(super) const SMALL_MERGE_DIVISOR: u64 = 16;
 const STREAMING_MERGE_DIVISOR: u64 = 4;
 /// The running spills hold this share of it in all. They wait for no build, since appends would then wait for them.
 pub(super) const SPILL_DIVISOR: usize = 2;
-/// Flushes and spills are urgent while the rows that wait for them have this share of the memory for new rows.
-const URGENT_BACKLOG_DIVISOR: usize = 16;
+/// Flushes and spills are urgent while the rows that wait for them have this share of the memory for new rows. Appends
+/// wait long before that, unless this node is behind the others.
+const URGENT_BACKLOG_DIVISOR: usize = 3;
 /// A smaller job costs less than the calls that fetch its output.
 const MIN_SHARED_JOB_BYTES: u64 = 512 << 10;
 
@@ -224,7 +225,7 @@ impl IndexFollower {
             tracing::warn!("discarding rows of partition {} of table {}: {error}", copy.id, self.table);
         }
         // Whatever was discarded is filled again.
-        self.fill_wakeup.notify_one();
+        self.lag_wakeup.notify_one();
     }
 }
 

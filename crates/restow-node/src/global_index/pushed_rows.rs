@@ -30,7 +30,7 @@ const MAX_FLUSH_WAIT: Duration = Duration::from_secs(5);
 const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A node is congested at this share of the unflushed bytes at which it takes no more rows. The busiest nodes must not
 /// reach those before most are congested.
-const CONGESTION_DIVISOR: usize = 4;
+const CONGESTION_DIVISOR: usize = 8;
 /// A part counts toward that from its arrival, so that its sender learns of it in the response. An older one that is still
 /// not published can belong to an aborted append.
 const EXPECTED_PUBLICATION_TIME: Duration = Duration::from_millis(500);

@@ -15,10 +15,9 @@ use super::{FollowerState, GlobalIndexService, IndexFollower, PartitionCopy, run
 use crate::process::metrics::metric;
 
 /// A secondary waits this long for a flush or a spill. It waits for a merge while the primary is healthy.
+/// It also stops waiting once the tails take no more rows.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 const SPILL_TIMEOUT: Duration = Duration::from_secs(10);
-/// It also stops waiting once the rows that await a flush have this share of the memory at which tails take no more.
-const BACKLOG_DIVISOR: usize = 2;
 /// The primary can have rows that are still queued here.
 const COVERAGE_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -120,7 +119,7 @@ impl IndexFollower {
         drop(state);
         let start_time = Instant::now();
         let check_wait = || {
-            let has_room = || service.sum_unflushed_bytes(|_| true) < service.new_row_bytes / BACKLOG_DIVISOR;
+            let has_room = || !service.are_tails_full(std::iter::once(copy));
             let may_wait = match job {
                 MaintenanceJob::Flush => start_time.elapsed() < FLUSH_TIMEOUT && has_room(),
                 MaintenanceJob::Spill => start_time.elapsed() < SPILL_TIMEOUT && has_room(),
