@@ -265,7 +265,39 @@ On 1,000 processes, both indexes served after 38 s. Then 240 concurrent queries 
 
 Not run: 1,000 machines; a day of 30 minutes; a rack that is powered off or destroyed; lossy and one-way links; a slow disk; growth to 160 nodes.
 
-## 1,000 machines
+## 460 machines
 
 **The question.** Does the main job scale from 120 machines to 1,000, and what grows with the node count? 1,000 processes on 120 machines cannot answer that: eight of them share two cores, so
 their network threads mostly wait for each other.
+
+No more than 500 machines were available, so this ran on 460 servers with **one** core and 4 GiB in 10 racks, and 40 generators with 6 cores. At that size the tunnel also delays the first
+packet to a peer that a machine has not used for half a minute. The build was 51027bcd. Hosts took 5 to 10% of the servers' time. Bare calls reached **319,000** a second (p50 7 ms, p99 44 ms). No answer of 1.6 million was wrong.
+
+| Phase | Measured | Limit | Half; 90%; last | Use of the 460 cores | Why the last were last |
+|---|---|---|---|---|---|
+| Loading | **111 s** | 7 s, for 64 GB at the bare calls' 8.9 GB/s | Generators: 107; 109; 111 s | Nodes 3%, tunnel and kernel 11%, stolen 7%, idle 78% | All waited for the table log: an id check took 443 ms. Its leader was the busiest server. The directory also moved 2,449 of the 4,000 containers. |
+| First index builds, beside 600 concurrent queries | **No progress for 2 minutes.** Appends failed, which ended the trial. | | | The median server was 31% busy, and the voters 100% | The five voters of the directory and three of the table log ran only handshakes. |
+| 1,200 concurrent queries, organized | **997 queries/s** | 319,000 | A query: p50 726 ms, p99 5.6 s. An append: p50 26 s | Nodes 4%, tunnel and kernel 12%, stolen 7%, idle 76% | Waiting for the version, 831 ms of a scan's 847 on its node |
+| 4,800 concurrent queries, no appends | **31,556 queries/s** | 319,000 | p50 98 ms, p99 591 ms | Nodes 10%, tunnel and kernel 15%, stolen 7%, idle 68% | Waiting for the version, 131 ms. The eight roots of the relay tree were saturated. |
+| Appends alone | **20 of 58 a second** | | p50 13 s | Idle 83% | The one write stream's leader used 0.86 cores. A block waited 684 ms for its split into 460 parts. |
+
+So the machines waited, each time for one of about 30 that were saturated. [Many machines](many-machines.md) has the causes and the changes.
+
+### Again, with those changes
+
+**The question.** Do index deltas, the relay tree's even fan-out, the handshake queue, shared polls and a feed with bounded calls end the collapse? The build was ff97d5e0, on other machines of the same size. No answer of 2.9 million was wrong.
+
+| Phase | Measured | Before | Use of the 460 cores | What they waited for |
+|---|---|---|---|---|
+| Loading | **166 s**; generators: 164; 166; 166 s | 111 s | Nodes 2%, tunnel and kernel 10%, stolen 3%, idle 84% | The table log: an id check took 731 ms. |
+| First index builds, beside 600 concurrent queries | Little progress for 50 s; 88% of the copies after 146 s. An append failed for 2 minutes, which ended the trial. | No progress | A voter of the directory: tunnel and kernel 48%, stolen 37%, the node 12% | That voter got 635 new connections a second, and 92% of all were reset. It kept 2,900 descriptors, not 20,000. |
+| 2,400 concurrent queries | **5,969 queries/s**; p50 262 ms, p99 2.3 s. An append: p50 32 s | 997, at 1,200 | Nodes 5%, tunnel and kernel 17%, stolen 3%, idle 74% | The table log's leader, which had no idle time: the node 20%, tunnel and kernel 50%, stolen 29%. An id check took 2.8 s. |
+| 4,800 concurrent queries, no appends | **66,531 queries/s**, and 92,000 in the last 10 s at a p99 of 127 to 144 ms. 457 timed out. | 31,556 | Nodes 22%, tunnel and kernel 29%, stolen 5%, idle 44% | The version, 46 ms of a scan's 53 on its node. Copies were still being built, and the timeouts were not traced. |
+
+**So the main job does not run on 460 one-core machines.** Without appends they answer 200 queries a second per core, which is under half of what 120 two-core machines do with appends, and miss the p99.
+[What stands in the way](many-machines.md#what-stands-in-the-way) is the load on the leader of the table log and on the directory's voters.
+
+## The whole day
+
+**The question.** Do 120 machines get through 30 minutes at 70,000 queries a second, with a fault every minute, deletions, a slow scan under rewrites, herds and a hot block, with no wrong answer and no failed request?
+What is their peak, with enough generators? One machine has neither the cores nor racks to lose.

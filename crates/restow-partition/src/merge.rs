@@ -5,11 +5,14 @@ use std::collections::{BinaryHeap, HashMap};
 use std::ops::Range;
 
 use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
 use restow_format::{DeletedRows, get_array_value};
-use restow_types::{BlockDescriptor, KeyAxis, KeyCell, Result};
+use restow_types::{BlockDescriptor, Column, KeyCell, Result};
 
 use crate::block_decoder::BlockDecoder;
-use crate::{IndexLayout, RowExtractor, Segment, SegmentWriter, compute_keys};
+use crate::layout::create_schema;
+use crate::ordered_merge::merge_ordered_blocks;
+use crate::{IndexLayout, RowExtractor, Segment, SegmentWriter};
 
 /// One read from each open block of a merge takes, in all, about this share of its memory.
 const READ_AHEAD_DIVISOR: u64 = 16;
@@ -77,7 +80,7 @@ pub(crate) fn choose_paid_merge(
     best.map(|(_, range)| range)
 }
 
-/// Holds about `memory_bytes` of rows at a time. Sorted inputs of any size are read once, and give one sorted run.
+/// Holds about `memory_bytes` of rows at a time. Inputs of any size give one sorted run, or at most two k-d trees.
 pub(crate) fn write_merged_segment(
     mut writer: SegmentWriter,
     layout: &IndexLayout,
@@ -91,6 +94,15 @@ pub(crate) fn write_merged_segment(
         inputs.iter().flat_map(|input| input.blocks.manifest.blocks.iter().map(move |it| (input, &**it)));
     if layout.order.is_none() && input_bytes > memory_bytes {
         merge_sorted_blocks(&mut writer, layout, &cell, &Vec::from_iter(blocks), purged_rows, memory_bytes)?;
+    } else if let Some(order) = layout.order.as_ref().filter(|_| input_bytes / 2 > memory_bytes) {
+        merge_ordered_blocks(
+            &mut writer,
+            (layout, order),
+            inputs,
+            &Vec::from_iter(blocks),
+            purged_rows,
+            memory_bytes,
+        )?;
     } else {
         let mut blocks = blocks.peekable();
         while blocks.peek().is_some() {
@@ -167,38 +179,35 @@ fn merge_sorted_blocks(
     Ok(())
 }
 
-/// Returns the keys of about `row_count` rows, for each axis.
-pub(crate) fn sample_keys(
-    segments: &[Segment],
-    axes: &[KeyAxis],
-    row_count: u64,
-    deleted_rows: &DeletedRows,
-) -> Result<Vec<Vec<i64>>> {
+/// Returns `columns` for about `row_count` evenly spread rows. It opens only the blocks that have one.
+pub(crate) fn sample_rows(segments: &[Segment], columns: &[Column], row_count: u64) -> Result<RecordBatch> {
     let total_count: u64 = segments.iter().map(|segment| segment.blocks.manifest.row_count).sum();
     let stride = total_count.div_ceil(row_count).max(1) as usize;
-    let mut keys = vec![Vec::new(); axes.len()];
+    // One random row of each stride, so that the sample does not follow the order within zones.
+    let strides = (0..total_count as usize).step_by(stride);
+    let choose_row = |start: usize| rand::random_range(start..(start + stride).min(total_count as usize));
+    let mut rows = strides.map(choose_row).peekable();
+    let mut batches = Vec::new();
+    let mut block_end = 0;
     for Segment { blocks, .. } in segments {
-        for (block, data) in blocks.manifest.iter_data_blocks() {
-            let rows = rand::random_range(0..stride)..data.statistics.row_count as usize;
-            if rows.is_empty() {
+        for (descriptor, data) in blocks.manifest.iter_data_blocks() {
+            let block_start = block_end;
+            block_end += data.statistics.row_count as usize;
+            if rows.peek().is_none_or(|row| *row >= block_end) {
                 continue;
             }
-            let reader = blocks.open_block(block)?.reader;
-            for row in rows.step_by(stride) {
-                let zone = reader.find_zone(row).unwrap_or_default();
-                let zone_row = (row - reader.get_zone_rows(zone).start) as u32;
-                if deleted_rows.contains_zone_row(&reader, zone, zone_row)? {
-                    continue;
-                }
-                let chunks =
-                    reader.read_chunks(&Vec::from_iter(axes.iter().map(|axis| (zone, axis.column))))?;
-                for ((axis, chunk), keys) in axes.iter().zip(chunks.into_iter().flatten()).zip(&mut keys) {
-                    keys.extend(compute_keys(*axis, &chunk.decode_rows(&[zone_row])?)?);
+            let block = blocks.open_block(descriptor)?;
+            for zone in 0..block.reader.get_zone_count() {
+                let Range { start, end } = block.reader.get_zone_rows(zone);
+                let zone_rows = std::iter::from_fn(|| rows.next_if(|row| *row < block_start + end));
+                let zone_rows = Vec::from_iter(zone_rows.map(|row| (row - block_start - start) as u32));
+                if !zone_rows.is_empty() {
+                    batches.push(block.read_columns(&[zone], columns, |_| zone_rows.clone())?);
                 }
             }
         }
     }
-    Ok(keys)
+    Ok(concat_batches(&create_schema(columns), &batches)?)
 }
 
 #[cfg(test)]
