@@ -153,12 +153,25 @@ average passed 120, and after the builds half of those queries timed out with th
 
 An earlier run, on 6 nodes with 20 million rows, had a wider index for `SELECT *` by key within 15 s, and a region index beside 3% of continent-wide queries.
 
+## Needless copies
+
+On 460 machines a steady state read 340 to 1,060 MB/s, and nodes extracted up to 1,200 pages a second for single copies. The causes are from reading, and the changes were not run at that size.
+
+| Cause | Change |
+|---|---|
+| A donor that lagged or failed one call listed no segment, so the new copy read all containers. | A lagging donor lists what it has, and one that is up is asked again for 5 s. |
+| A node lost all its copies after missing two reviews, as in any restart. | It must be missing for as long as copying them takes, up to 10 minutes. |
+| Any excess load paid for a copy of a few megabytes, although every node receives the change. | Each copy also costs 0.1 core-seconds. |
+
 ## Not done
 
+- A hot partition gets further copies only once its index is activated. At full size, one run had a p99 of 5 to 8 s for 20 s around the activation, with long queues
+  of partition scans and 46% of the CPU time idle. A copy that is added earlier would have to read its donor, and not join the shuffle.
+- Builds share the cores equally with scans that no index serves, and outrank those that wait for them. On 12 nodes with 21 million rows and a loaded host, the median of seven such
+  shapes rose from 67 to 154 ms during builds. Builds at the lowest priority while no scan queues would avoid that, but could slow a build in a closed loop.
 - The queries of a partition whose only copy is suspected go to the containers, even if it is merely overloaded.
 - A new index's first copy still takes the space of other indexes' second copies. Its size is estimated from its number of columns, which was up to 30% off, too much for a stricter rule.
 - An index's savings are estimated from its rate of queries and their oldest containers, not measured. Only unit tests cover an eviction.
 - `shipment_id = 1 OR device_id = 2` uses no index, even if both columns have one.
 - A copy that is seconds behind lets each query wait 300 ms for its rows. Only the hedge reaches another copy sooner.
-- A slice of containers that exceed the memory has one k-d run for each fill of that memory, and each run spans the slice's period.
 - An open container is shared only by the nodes that list it at the same row count. With 22 GB containers, the others' passes are minutes of one node.

@@ -29,8 +29,76 @@ way for a block that is copied from another node.
 The table is smaller than that of the first figures, which were not repeated on it. A list of 1,000 keys scanned 1,680 rows for each, against about
 1,400 in segments for one key, and 45,000 before on 60 million rows.
 
-A query's blocks are still read in turn, on its scan thread. Submitting them together needs a pass that prunes all blocks first, which cached
-queries must not pay for.
+## The order of an index for ranges
+
+On 90 million rows in 45 days, a region query with empty caches took 25 reads, and scanned 23,000 to 55,000 rows for 3,000. Figures from here on are of
+`bench/measure_cold_data.py` with 6 nodes and 2 million rows a day, one run each, on a machine with a load average of 50 to 90. Counts are reliable there, and times are not.
+
+| Cause | Change |
+|---|---|
+| An index's sample queries had the real ones' widths in ranks, at a random position on each axis. A square became any rectangle. | A window of numbers keeps its width. |
+| Regions are small where rows are dense. The tree's cost model put the wide ones there too, and so split by time, which scatters a query's zones. | The tree splits only the axes. Each leaf is sorted by time, and is long enough for a zone to span 60% of a query's period. That needs no size of a query. |
+| Concurrent write streams make a day overlap three slices of a build, and no merge could exceed the memory or 32 MiB. | Merges of any size, up to half of a partition |
+
+A model in NumPy, of 5 days in one segment and 200 queries, gave the leaf's length. Reads include 2 for the blocks' directories.
+
+| Rows of a zone; zones of a leaf | Rows scanned | Reads, if gaps of 32 kB are read | kB | Reads with gaps of 128 kB | kB |
+|---|---|---|---|---|---|
+| 1,024; 4 | 14,000 | 8.2 | 271 | 5.2 | 445 |
+| **1,024; 8** | 13,000 | 7.7 | 182 | 5.1 | 397 |
+| 1,024; 16 | 14,800 | 6.1 | 208 | 6.1 | 208 |
+| 512; 16 | 10,400 | 7.8 | 146 | 5.2 | 378 |
+
+Longer gaps would only trade requests for bytes, of which a cloud volume has as few.
+
+| Build | Days | Lookup: mean reads; most | Region: mean reads; most | Region: kB |
+|---|---|---|---|---|
+| Before, possibly with merges running | 45 | 4.0; 7 | 25.4; 45 | 906 |
+| The new order and widths, segments up to a 16th of a partition | 15 | 2.9; 6 | 11.9; 18, of only 7 queries | 559 |
+| Segments up to a quarter | 30 | 2.2; 6 | 19.7; 46 | 806 |
+| The same table after more appends, with segments up to half | 30 | 4.4; 8 | 10.8; 24 | 444 |
+
+A quarter changed nothing, because a merge needs inputs of at most a quarter of its limit, and the slices were larger. The widths and the order were not measured apart.
+The worst queries cross partitions, and the segments of each. Why most lookups of the last row took 2 more reads was not traced.
+
+| Option for a k-d merge beyond the memory | Verdict |
+|---|---|
+| Route all rows to a temporary file for each leaf | One more write of every row |
+| Choose each leaf's zones by their bounds | Bounds and split points compare nulls, NaN and large integers differently, so a row could be lost. |
+| **One pass over the key columns lists each leaf's zones** | Chosen: `ordered_merge.rs`. It also joins the runs of a slice whose containers exceed the memory. |
+
+## Waiting for the disk
+
+| Option | Verdict |
+|---|---|
+| A page fails at its first miss, and runs again once its reads have arrived | Every wait still needs a thread, or io_uring, and container scans would need the same. |
+| More scan threads | Cached pages would then queue in the kernel, and not in the fair queue. |
+| **A thread that waits for the disk gives up its slot in the pool** | Chosen. The pool starts another, up to a limit by memory. |
+
+Submitting all of a query's reads needs a pass that prunes every block first. It runs only if one of the query's segments waited for the disk at its last scan.
+This disk answers in 80 µs, so the gain of either is not measured.
+
+A trace also showed reads that no query needed. Each review sampled 1,024 zones of every hot partition, for 1.3 to 1.9 s, to look for a split that it had
+just failed to find. A copy now keeps its sample. Merges read each chunk of a stripe by itself, so ranges are now sorted before they are joined.
+
+## Many blocks
+
+A segment's blocks were pruned by flat arrays, in a cache of 524,288 blocks, where a full node has about a million. They now have a tree of bounds, and a key's
+blocks come from the key directory. `restow-bench sizing full-partition` gives two partitions 75,000 blocks of 16 rows each. In two runs:
+
+| | 75,000 blocks | Few blocks, with a tenth or a hundredth of the rows |
+|---|---|---|
+| The node's CPU time for a lookup; for a range | 172 to 195; 115 to 161 µs | 97 to 145; 76 to 89 µs |
+| A restart; the heap | 1.0 to 1.3 s; 160 MB | 0.1 to 0.4 s; 27 to 48 MB |
+
+The earlier build was not measured with that many. A failed read used to make a node read all of each other partition in the request, and of the same one if two queries had failed.
+That now needs a corruption which no read has reported.
+
+These are still linear:
+
+- A corrupt block discards its segment, which can be half of a partition.
+- The listing of a donor's segments has every block's descriptor in one message, whose limit is 64 MiB.
+- Each new version of an open container builds its manifest and that manifest's summary, at about 2,750 blocks for 22 GB.
 
 ## Reads of queries before other reads
 
@@ -44,4 +112,11 @@ queries must not pay for.
 `RWF_NOWAIT` tells a read of the page cache from one of the disk without another system call, so cached workloads are never paced, and the wait for
 a core is mostly not taken for the disk's. It needs a zeroed buffer, which the read before did not. Writes are not paced.
 
-Only unit tests cover the pacing. Its effect on a throttled disk has not been measured.
+With 224 MiB and 3,000 reads a second for each node, at 500 queries a second:
+
+| | Before, 1.2 GB a node | After, 0.8 GB a node |
+|---|---|---|
+| p99 without; beside scans of nine columns | 21; 15 ms | 9; 16 ms |
+| Writes with; without organizing | 1.8 MB/s; not measured | 1.7; 1.1 MB/s |
+
+In a closed loop, both limited and cached nodes had one trial of two with writes of 8 MB/s. That is not traced.

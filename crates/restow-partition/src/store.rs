@@ -30,7 +30,7 @@ use crate::{IndexLayout, PartitionFingerprint, Segment, SegmentWriter, compute_k
 /// A query in a k-d order opens each segment of its period, so those grow to this decoded size, or to this share of the
 /// partition if that is more.
 pub(crate) const MAX_ORDERED_SEGMENT_BYTES: u64 = 32 << 20;
-const ORDERED_SEGMENT_DIVISOR: u64 = 4;
+const ORDERED_SEGMENT_DIVISOR: u64 = 2;
 /// A lookup reads one zone of each segment, so sorted segments grow to this many times a merge's memory, or to this
 /// share of the partition if that is more. A segment keeps up to half its size in expired rows.
 const SORTED_SEGMENT_MEMORY_FACTOR: u64 = 16;

@@ -29,7 +29,8 @@ const QUERY_COUNT: u32 = 2000;
 pub struct Options {
     #[command(flatten)]
     node_binary: crate::NodeBinary,
-    /// The blocks of each of two partitions. At their real size of 2 MiB, the default is 150 GB
+    /// The blocks of each of two partitions. At their real size of 2 MiB, the default is 150 GB. Far fewer
+    /// are so small that the node merges them
     #[arg(long, value_name = "N", default_value_t = 75_000, value_parser = clap::value_parser!(u64).range(3..))]
     blocks: u64,
 }
