@@ -57,6 +57,18 @@ about 1.1 copies and the other 2, so adoption could save only one of three copie
 
 Secondaries adopted 39 outputs a second, and repeated no job.
 
+`bench/measure_ingest.py` counts whole processes, with 10 s after the last append and the copies that the balancer moves meanwhile. It had 12 nodes of 1 GiB on 5 cores, appends of 45,600 rows for 20 s,
+and 3.4 copies of a row. The machine ran three times as many threads as it has cores, so equal code varied by 40% between runs. The runs alternated.
+
+| | No index | Before | After |
+|---|---|---|---|
+| Index threads, µs a row | | 2.2, 2.8 | 1.4, 1.6, 2.0 |
+| Whole nodes, µs a row | 1.1, 1.1 | 3.8, 4.5 | 3.7, 3.6, 4.3 |
+| Bytes written for each byte appended | 5.8, 5.8 | 7.7, 8.2 | 7.6, 7.9, 7.9 |
+
+So the index threads need about a third less, and the whole nodes gain less than the noise: the network threads took about 0.2 µs more for the adoptions. **The goal of 1 µs is not met.** The old design also wrote
+few bytes in so short a run, so the 22 of 120 machines is not explained here. The balancer's copies are the likely rest.
+
 ## What stands in the way
 
 Each index still encodes a row twice, which with the split and the tails is above 1 µs. The next steps are the cheaper first encoding, and a spill that takes the tail directly.

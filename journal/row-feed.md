@@ -67,6 +67,11 @@ That alone was not enough. With 12 nodes of 768 MiB on 4 cores of a machine that
 Failed: running flushes at normal priority from a sixteenth of the memory on. The peak rose from 0.9 to 1.1 million rows a second, but scans at nice 10 then waited behind them, and the
 queries' median rose from 10 to 44 ms. Only a node that is far behind the others now does so.
 
+With all of these, in one run on a machine that was three times oversubscribed, the cluster committed 110% of its peak of 0.87 million rows a second, and no query failed. Appends were normal again 5.7 s
+after the load had halved. The queries' p99 was 176 ms, as at the peak, against 5 ms alone: admission follows the backlog of the indexes, and leaves the cores saturated. A third of the secondaries' jobs were still repeated.
+
+One append of 10 million rows, beside 500 queries a second on 24 million rows, raised their p99 from 31 to 301 ms in the 5 s after its commit, and failed none. That is one run on the same busy machine.
+
 ## On 460 machines
 
 With 460 one-core nodes, appends alone committed 20 of 58 a second. The one stream's leader split each block into 460 parts and made 43 calls for it, and its bytes were too few for a split of
