@@ -10,7 +10,7 @@ Node processes on one machine had shown none of this: there a call costs a tenth
 | Cause | How it showed | Change |
 |---|---|---|
 | Each change of a global index sent all 2,000 partitions to every reader. Both grow with the cluster, and the balancer makes a change every 1.5 s. | Servers sent 1,613 MB/s for 880 MB/s of results. Serializing partitions and copying them led the profile of a relay root. | A delta has the changed partitions, and the ids of the others as ranges. Clients get the same delta with their scans. |
-| A root of the relay tree was meant to take 2,500 calls a second, which is all of one core. | The roots were 70 to 98% busy, and a version took 96 to 131 ms although the voters answered in 0.1 ms. | A tree of three levels has an even fan-out, and half the calls for each relay: 8, 64 and 383 nodes in place of 8, 160 and 287. |
+| A root of the relay tree was meant to take 2,500 calls a second, which is all of one core. | The roots were 70 to 98% busy, and a version took 96 to 131 ms although the voters answered in 0.1 ms. | A tree of three levels has an even fan-out, and half the calls for each relay: 8, 64 and 383 nodes in place of 8, 160 and 287. That raises the sum of the levels' read intervals from 13 to 18 ms, and on 1,000 nodes to 24. |
 | A saturated node shared its core among all handshakes. Callers give up after 2 s and connect again, so none ended. | A voter of the directory accepted 87,000 connections, had 7,800 that their callers had closed, and ran out of descriptors. It recovered only when the clients stopped. | 32 handshakes a core run at once, the newest first. |
 | The count of open descriptors paused for 1,000 times its own duration. | Two voters still reported 6 and 44 free descriptors minutes after that storm, with 739 open. | The pause is at most 10 s. |
 | Each waiting append asked the table log twice a second whether its container was sealed, and both followers five times a second for a new leader. | 2,200 and 3,800 calls a second, which kept the log slow and so the appends waiting | A client's appends share one loop for each. |

@@ -19,8 +19,8 @@ const MIN_SEPARATED_NODE_COUNT: usize = 12;
 /// A relay or the log's leader gets one call in this time, from all the readers of the level below it. At 0.3 ms a call,
 /// which virtual machines behind a tunnel take, that is three quarters of a core.
 const CALL_INTERVAL: Duration = Duration::from_micros(400);
-/// In a tree of three levels, a relay gets half as many calls. Such clusters have small machines too, and the smaller
-/// fan-out leaves the sum of the intervals about the same; see journal/many-machines.md.
+/// In a tree of three levels, a relay gets half as many calls. On 460 nodes, that and the even fan-out raise the sum of
+/// the intervals from 13 to 18 ms, but keep one-core roots from saturating; see journal/many-machines.md.
 const DEEP_TREE_CALL_INTERVAL: Duration = Duration::from_micros(800);
 /// A shorter wait is not worth a call.
 const MIN_READ_INTERVAL: Duration = Duration::from_millis(2);
