@@ -120,3 +120,9 @@ With 224 MiB and 3,000 reads a second for each node, at 500 queries a second:
 | Writes with; without organizing | 1.8 MB/s; not measured | 1.7; 1.1 MB/s |
 
 In a closed loop, both limited and cached nodes had one trial of two with writes of 8 MB/s. That is not traced.
+
+Nodes were then killed in turn, every 35 s, so each loss met the rebuilds of the previous one. Four kills failed no query, with p99s of 13 to 223 ms. After the fifth, queries of
+old rows read containers beside paced rebuilds: one timed out, and the p99 was 5.9 s. A node's peak was then 281 MB, over its limit of 268, which ended the run.
+The index space holds second copies of only the newer days, so a lost primary costs a pass over the old containers.
+
+On 21 million rows, the new order scans 15,500 rows for a region of 3,000, from 22,300, and 62,700 for an aggregate of a week, from 66,700.
