@@ -48,8 +48,47 @@ These are from the [next run](where-the-time-goes.md), at 70,000 queries a secon
 | A generator beside 36 busy processes for 6 s | Not measured | No failure, and no new connections |
 
 **The collapse is not gone.** Two generators recovered by themselves after 10 to 15 s at 2,500 queries a second each. At 2,900 and 4,200, four did not before their schedule ended or gave up. Retransmissions, 1,000 to 2,400 a
-second, came first, and new connections after them. So the first cause is that the machine's tunnel lacks the CPU time for the responses, and no client could keep the schedule. What a client can still do better:
+second, came first, and new connections after them. So the first cause is that the machine's tunnel lacks the CPU time for the responses, and no client could keep the schedule.
 
-- It should reject queries sooner. Thousands time out after 10 s instead. Late scans lower its limit only to an eighth, which is 48 scans for each of 25 clients.
-- It still opens connections. Which kind is not known, since clients count none.
-- A producer in the same process has no priority over the scans' responses.
+## A limit that follows the transit delay
+
+### Problem
+
+The slots of 25 clients together allowed 1,200 scans in flight even at their lowest, and each client judged only its own. Locally, a CPU quota of about half of a generator's need reproduced the appends of the full-size
+run: 8.9 s, of which 3.4 in `VersionRead`, 2.3 in `Retry`, 0.8 in `Upload` and 0.7 in `Seal`. Queries started up to 2 s late, so most of the backlog was in the runtime's queue, where no admission rule saw it. A client
+seals nothing itself: `Seal` is the time of attempts that other appends have overtaken.
+
+### Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A runtime of their own for appends | It does not help behind a full link, and the caller's own task still waits. |
+| One queue for the process | A gateway's light user would wait behind a heavy one. |
+| A thread that measures the runtime's lag | It misses a full link, and takes stolen time for a queue. |
+| A limit from the whole duration of scans, as before | It also falls while nodes wait for a version or for rows, which no limit shortens. |
+| **One limit for each client of a runtime, from the calls' time outside the nodes** | Chosen. A response's header has its node's time. |
+
+Every 100 ms the limit is multiplied by (node time + target) / (node time + delay), within 0.6 and 1.4. The delay includes the least length of the runtime's global queue. A first target of 30 ms, with factors
+from 0.5 to 1.5, swung between 1 and 14 scans on a busy machine with no quota at all, so it is 60 ms. A delay that remains at the lowest limit becomes the base delay, so that a distant client is not limited.
+
+### Results
+
+`restow-bench scale` with 25 clients, 1,000 queries and 5 appends a second, on 8 node processes of a 32-core machine at a load of 30 to 60. Each fault lasted 10 s, and each figure is of one run. "After" is a debug build,
+with a quota of 0.25 cores for a need of about 0.4; "before" is a release build, with 0.13 cores for about 0.25. The link was a token bucket of 115 Mbit/s with a queue of 500 KB, which carries about 510 answers a second.
+
+| | CPU quota: before | After | Full link: before | After |
+|---|---|---|---|---|
+| Longest append | 8.3 s | **0.77 s**; 0.50 s in a release build | 0.86 s | **0.31 s** |
+| Answers a second in the fault's last window | 493 | 581 | 380 | 372 |
+| p99 of the delay of a query's start | 2,337 ms | 80 ms | 137 ms | 4 ms |
+| New connections during the fault | 177 | 16 | 993 | 381 |
+| Failed queries | 0, after waits of up to 7 s | 4,134 | 824 | 5,582 |
+| Median in the next window | 1,802 ms | 11 ms | 3,064 ms | 6 ms |
+
+So more queries fail in a short starvation, which a queue of 7 s used to outlast: a backlog that still grows after 2 s is now seen, and rejected. A full link still loses a quarter of its capacity and opens connections,
+since its queue drops packets before the mean delay reaches the target.
+
+With a quota of 0.6 cores for all 8 nodes together instead, 2,149 queries failed and the longest append took 2.5 s. The median was 3 ms again two windows after the quota had ended. Replacing all clients later in that run failed one query,
+but a build had begun on the same cores, so its latencies say nothing.

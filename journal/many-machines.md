@@ -33,7 +33,7 @@ Node processes on one machine had shown none of this: there a call costs a tenth
 
 ## What stands in the way
 
-A one-core machine behind the tunnel handles about 2,000 calls a second. Once the leader of the table log or a voter of the directory is past that, four loops keep it there. None has been changed.
+A one-core machine behind the tunnel handles about 2,000 calls a second. Once the leader of the table log or a voter of the directory is past that, four loops keep it there. Only the checks of routes have been changed since, and that has not been measured: their interval doubles, up to 700 ms for every 32 nodes, and a node no longer checks its route to itself.
 
 | Loop | Evidence | Next step |
 |---|---|---|

@@ -18,6 +18,8 @@ const TARGET_DELAY: Duration = Duration::from_millis(60);
 const BASE_DELAY_FACTOR: f64 = 1.5;
 /// Each window with less delay lowers the base delay by this fraction of the difference.
 const BASE_DELAY_DIVISOR: u32 = 16;
+/// Each late window in which no client has two scans raises it by this fraction.
+const RISING_BASE_DELAY_DIVISOR: u32 = 4;
 /// The limit changes once in each window, which has at least this duration and this many responses.
 const WINDOW_DURATION: Duration = Duration::from_millis(100);
 const MIN_RESPONSE_COUNT: u32 = 8;
@@ -174,7 +176,7 @@ impl State {
         } else if was_late && (1..=MIN_TOTAL_SCAN_COUNT).contains(&window.max_total_scan_count) {
             *base_delay = transit_delay.max(*base_delay);
         } else if was_late && window.max_client_scan_count == 1 {
-            *base_delay += transit_delay.saturating_sub(*base_delay) / BASE_DELAY_DIVISOR;
+            *base_delay += transit_delay.saturating_sub(*base_delay) / RISING_BASE_DELAY_DIVISOR;
         }
         self.limit = limit.map(|limit| (limit, now));
     }

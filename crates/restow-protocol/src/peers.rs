@@ -198,6 +198,10 @@ impl Peers {
         true
     }
 
+    pub fn count_peers(&self) -> usize {
+        self.by_id.read().len()
+    }
+
     pub fn list_peers(&self) -> Vec<Arc<Peer>> {
         self.by_id.read().values().cloned().collect()
     }

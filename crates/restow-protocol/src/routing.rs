@@ -23,8 +23,12 @@ use crate::peers::{Peer, Peers};
 use crate::transport::open_stream;
 use crate::{Backoff, Channel, ConnectionPool, Router};
 
-/// The route to one peer is checked at most this often, and exactly this often while it is forwarded.
+/// The route to one peer is checked at most this often, also while it is forwarded.
 const CHECK_INTERVAL: Duration = Duration::from_millis(700);
+/// Each check costs the peer a handshake, and every process checks a saturated one. So the interval of consecutive checks
+/// grows, by one [`CHECK_INTERVAL`] for this many nodes at most.
+const NODES_PER_CHECK_INTERVAL: usize = 32;
+const MAX_CHECK_INTERVAL_FACTOR: usize = 16;
 /// Between the requests about the peers that are down. It starts again when another peer goes down.
 const POLL_BACKOFF: Backoff = Backoff::new(CHECK_INTERVAL, Duration::from_secs(8));
 /// A client searches for a forwarder only if a ping stays overdue this long. A search costs up to four handshakes, and
@@ -77,7 +81,7 @@ impl PollSchedule {
 impl Peers {
     /// Checks the route to `peer` in the background, after a connection has failed or a ping is overdue.
     pub fn request_route_check(self: &Arc<Self>, peer: &Arc<Peer>) {
-        if !peer.is_needed.load(Ordering::Relaxed) {
+        if !peer.is_needed.load(Ordering::Relaxed) || self.credentials.is_node(peer.entry.id) {
             return;
         }
         let mut route = peer.route.lock();
@@ -213,11 +217,18 @@ impl Peers {
     }
 }
 
+/// Returns the time to the next check of a route, after `check_count` consecutive ones.
+fn compute_check_interval(check_count: u32, node_count: usize) -> Duration {
+    let max_factor = (node_count / NODES_PER_CHECK_INTERVAL).clamp(1, MAX_CHECK_INTERVAL_FACTOR) as u32;
+    CHECK_INTERVAL * 2u32.saturating_pow(check_count).min(max_factor)
+}
+
 /// Runs while the route is forwarded or checks are requested, and holds the pool only during a check.
 async fn maintain_route(peers: Weak<Peers>, peer: Arc<Peer>) {
     let read_settings =
         |peers: Arc<Peers>| (Arc::clone(&peers.search_permits), peers.credentials.is_client());
     let Some((search_permits, is_client)) = peers.upgrade().map(read_settings) else { return };
+    let mut check_count = 0;
     loop {
         {
             let mut route = peer.route.lock();
@@ -249,8 +260,12 @@ async fn maintain_route(peers: Weak<Peers>, peer: Arc<Peer>) {
         let is_listed =
             |peers: &Arc<Peers>| peers.find_peer(peer.entry.id).is_some_and(|it| Arc::ptr_eq(&it, &peer));
         let Some(peers) = peers.upgrade().filter(is_listed) else { return };
-        let next_check_time = Instant::now() + CHECK_INTERVAL * peers.ping_durations.get_timeout_factor();
+        let interval = compute_check_interval(check_count, peers.count_peers());
+        let next_check_time =
+            Instant::now() + interval.max(CHECK_INTERVAL * peers.ping_durations.get_timeout_factor());
         peers.check_route(&peer).await;
+        // A peer that is down gets no handshake.
+        check_count = if peer.route.lock().is_down { 0 } else { check_count.saturating_add(1) };
         peer.route.lock().is_check_running = false;
         drop(peers);
         sleep_until(next_check_time).await;
@@ -326,5 +341,20 @@ impl ConnectionPool {
         peer.probe.wait_for_answer().await
             && !self.peers.is_suspected(&peer)
             && peer.get_forwarder().is_none()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lasting_checks_of_one_node_by_all_others_do_not_grow_with_the_cluster() {
+        for node_count in [3, 63, 120, 460] {
+            assert_eq!(compute_check_interval(0, node_count), CHECK_INTERVAL);
+            let rate = node_count as f64 / compute_check_interval(100, node_count).as_secs_f64();
+            assert!(rate < 100.0, "{rate} handshakes a second from {node_count} nodes");
+        }
+        assert_eq!(compute_check_interval(100, 12), CHECK_INTERVAL);
     }
 }

@@ -116,6 +116,10 @@ impl Credentials {
         self.tokens.add_token(token);
     }
 
+    pub(crate) fn is_node(&self, id: NodeId) -> bool {
+        self.node == Some(id)
+    }
+
     pub(crate) fn is_client(&self) -> bool {
         self.node.is_none()
     }
