@@ -20,7 +20,8 @@ The test failed once more. 48 runs on two cores and 24 with random delays did no
 **Cause.** The container's leader had a working disk, and its followers rejected the block. A stall had cost the table log its leader, and those disks could
 elect none. The check of the append's id waits for that leader, and its timeout hid the followers' rejection.
 
-**Fix.** An `Unavailable` from the id check counts only once the block has been replicated.
+**Fix.** An `Unavailable` from the id check counts only once the block has been replicated. Once appends read their route from that leader, the new test failed again,
+so a replica of the log that has no leader also asks the voters, and rejects that read if most of their disks have failed.
 
 **Test.** `an_append_is_rejected_once_failed_disks_have_left_its_table_log_without_a_leader`, which failed six runs of six without the fix.
 

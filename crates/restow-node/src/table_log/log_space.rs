@@ -9,10 +9,11 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use restow_protocol::messages::placement::ProbeNode;
+use restow_protocol::messages::placement::{NodeCondition, ProbeNode};
 use restow_types::{Error, NodeId, Result};
 
 use crate::Node;
+use crate::process::disk::WriteKind;
 
 /// A node is asked again before its spare bytes could be gone at this rate.
 const MAX_LOG_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
@@ -75,4 +76,17 @@ impl LogSpace {
         let refresh_time = Instant::now() + interval.clamp(MIN_REFRESH_INTERVAL, MAX_REFRESH_INTERVAL);
         self.0.lock().insert(voter, Observation { is_exhausted: spare_bytes == 0, refresh_time });
     }
+}
+
+/// Fails with this disk's rejection if the disks of `voters` keep their log from electing a leader.
+pub(super) async fn check_election(node: &Node, voters: &BTreeSet<NodeId>) -> Result<()> {
+    let Err(rejection) = node.disk.check_write(WriteKind::Append, 0) else { return Ok(()) };
+    let has_failed_log = async |voter: &NodeId| {
+        let condition = tokio::time::timeout(PROBE_TIMEOUT, node.pool.call(*voter, &ProbeNode)).await;
+        let Ok(Ok(NodeCondition { health, is_disk_stalled, .. })) = condition else { return false };
+        health.spare_log_bytes == 0 || !(health.can_write_log || is_disk_stalled)
+    };
+    let failures = join_all(voters.iter().map(has_failed_log)).await;
+    let working_count = failures.into_iter().filter(|has_failed| !has_failed).count();
+    if working_count > voters.len() / 2 { Ok(()) } else { Err(rejection) }
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
+use restow_consensus::GroupStatus;
 use restow_protocol::messages::recovery::FollowSeal;
 use restow_protocol::messages::streams::{
     AppendRoutes, ChangeStreams, DrainAppends, REPORT_INTERVAL, ReadAppendRoute, ReportStreamLoad, StreamLoad,
@@ -19,9 +20,9 @@ use restow_state::table::{
 use restow_types::{ContainerKey, Error, GroupId, Result};
 use tokio::sync::Notify;
 
-use super::TableLogService;
 use super::segment_tasks::SegmentedLog;
 use super::stream_policy::{StreamPolicy, get_max_stream_count, predict_seal_count};
+use super::{TableLogService, log_space};
 
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// Between two reviews, reports that show a growing load are acted on at most this often.
@@ -66,7 +67,14 @@ impl TableLogService {
             let next_leaders = next_entries.filter_map(|entry| entry.replicas.first().copied());
             AppendRoutes::new(state.get_snapshot(), &request, next_leaders.collect())
         };
-        self.read_version(request.table, describe_routes).await
+        let result = self.read_version(request.table, describe_routes).await;
+        if result.is_err()
+            && let Ok(log) = self.get_log(request.table)
+            && let GroupStatus { leader: None, membership, .. } = log.get_group().get_status()
+        {
+            log_space::check_election(&self.node, &membership.voters).await?;
+        }
+        result
     }
 
     pub(super) async fn change_streams(self: Arc<Self>, request: ChangeStreams) -> Result<(), HandlerError> {
