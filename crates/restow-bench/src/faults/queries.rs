@@ -100,7 +100,7 @@ fn format_sql(table: &str, query: &Query) -> String {
             )
         }
         // A duplicated or a missing row changes the ranks, and so the rows that the join pairs.
-        Output::StagedGroups if rand::random() => format!(
+        Output::RankedGroups => format!(
             "WITH ranked AS (SELECT *, row_number() OVER (ORDER BY key) AS rank, count(*) OVER () AS total FROM {source}) \
              SELECT a.category, count(*), sum(b.position), sum(a.x), max(b.value) FROM ranked a \
              FULL JOIN ranked b ON a.rank = b.rank AND a.rank <= b.total GROUP BY 1"
@@ -269,7 +269,11 @@ pub(super) async fn run_exchanges(mut worker: Worker) {
     while worker.wait_for_next_request(MEAN_EXCHANGE_INTERVAL_MS).await {
         let output = if worker.random.random_bool(0.5) { Output::Groups } else { Output::StagedGroups };
         let query = Query { output, ..worker.choose_query() };
-        _ = worker.run_query(query, REQUEST_TIMEOUT, Duration::ZERO).await;
+        _ = worker.run_query(query.clone(), REQUEST_TIMEOUT, Duration::ZERO).await;
+        if output == Output::StagedGroups {
+            let query = Query { output: Output::RankedGroups, ..query };
+            _ = worker.run_query(query, REQUEST_TIMEOUT, Duration::ZERO).await;
+        }
     }
 }
 

@@ -129,6 +129,8 @@ pub enum Output {
     Groups,
     /// The same as `Groups`, from a window, a join and two groupings.
     StagedGroups,
+    /// The same, with windows over all rows.
+    RankedGroups,
     /// The [`TOP_ROW_COUNT`] greatest `value`s, each followed by its index in the result.
     Top,
 }
@@ -198,7 +200,7 @@ impl ExpectedAnswers {
             Output::Keys => self.keys,
             Output::Count => Answer::from_rows([[self.rows.row_count]]),
             Output::UnionCount => Answer::from_rows([[2 * self.rows.row_count]]),
-            Output::Groups | Output::StagedGroups => {
+            Output::Groups | Output::StagedGroups | Output::RankedGroups => {
                 Answer::from_rows((0..).zip(&self.groups).filter_map(|(category, group)| {
                     let Group { row_count, position_sum, x_sum, max_value } = *group;
                     Some([category, row_count, position_sum as u64, x_sum.to_bits(), max_value? as u64])

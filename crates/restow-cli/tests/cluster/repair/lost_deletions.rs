@@ -3,6 +3,7 @@
 use std::os::unix::fs::FileExt;
 
 use restow_format::{RowIdBitmap, encode_deletion_blocks};
+use restow_protocol::messages::recovery::{RecoverCluster, RecoveryScope};
 use serde_json::{Value, json};
 
 use super::forced_recovery::wait_for_replicas;
@@ -71,8 +72,8 @@ async fn a_corrupt_deletion_block_that_no_node_has_in_memory_is_given_up() {
     check_corrupt_deletion_block(false).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_change_that_a_lagging_survivor_lacks_is_repeated_from_the_memory_of_another_node() {
+/// Returns the index of the lost node. The surviving replica lacks the deletion of the values from 20 to 29.
+async fn start_with_lost_deletion() -> (ProcessCluster, usize) {
     let options = ClusterOptions { node_count: 5, no_merge: true, ..ClusterOptions::default() };
     let mut cluster = start_cluster_with(options).await;
     let client = cluster.create_client();
@@ -114,7 +115,31 @@ async fn a_change_that_a_lagging_survivor_lacks_is_repeated_from_the_memory_of_a
         }
     })
     .await;
-    let report = run_restow_json(&cluster, &[&recover[..], &["--accept-data-loss"]].concat()).await;
+    (cluster, first)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_that_a_lagging_survivor_lacks_is_repeated_from_the_memory_of_another_node() {
+    let (cluster, lost_index) = start_with_lost_deletion().await;
+    let recover =
+        ["cluster", "recover", "--lost", &cluster.get_nodes()[lost_index].name, "--accept-data-loss"];
+    let report = run_restow_json(&cluster, &recover).await;
     assert_reports_lost_deletions(&report, json!({ TABLE: 10 }));
     assert_values(&cluster, 0..20).await;
+}
+
+/// The client repeats the deletions after the nodes' part, which alone runs here, as after an interrupted command.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "deleted rows have returned")]
+async fn a_lost_deletion_is_repeated_before_its_table_serves_again() {
+    let (cluster, lost_index) = start_with_lost_deletion().await;
+    let mut live_nodes: Vec<_> = cluster.get_nodes().iter().map(|node| node.id).collect();
+    let lost_nodes = vec![live_nodes.remove(lost_index)];
+    let coordinator = live_nodes[0];
+    let request = RecoverCluster { scope: RecoveryScope::Cluster, live_nodes, lost_nodes };
+    cluster.create_client().get_pool().call(coordinator, &request).await.unwrap();
+    let query = format!("SELECT value FROM {TABLE} WHERE value >= 20");
+    let mut result = cluster.create_client().sql(&query, &Default::default()).await.unwrap();
+    let row_count: usize = result.collect_batches().await.unwrap().iter().map(|batch| batch.num_rows()).sum();
+    assert_eq!(row_count, 0, "deleted rows have returned");
 }
