@@ -267,6 +267,9 @@ read and at its read barrier, counts only with a majority whose bounds it has re
 `quorum_read_model` has these steps, and finds a stale read if the bounds are ignored or the counting follower omits its own. The simulation asks followers to commit beside every read barrier, with its
 rollbacks and membership changes. A first version took a leader's 200 ms penalty as the sign of lateness. One late call in 60 would have kept the followers waiting for their disks all the time, so it uses the latest call.
 
+A review found that the counting follower raised its own bound in the step that applies the entry. The state is visible to readers a moment before the bound, so a version could go
+back; the model takes both as one step. It now raises the bound when it sends its probes, which it does only for entries that it has synced.
+
 The old leader now tells its successor of a handover, and the successor keeps the log for a minute.
 
 ### Result

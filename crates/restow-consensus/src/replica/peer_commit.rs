@@ -89,8 +89,15 @@ impl<M: StateMachine> Replica<M> {
         if target.term != self.raft.term || target.index <= self.raft.raft_log.committed {
             return;
         }
-        if target > self.peer_commit.probed_position {
+        // A bound on an entry that stalled disks cannot commit would stop the leader's reads.
+        let target = self.get_position(target.index.min(self.raft.raft_log.persisted));
+        if target > self.peer_commit.probed_position
+            && target.index > self.raft.raft_log.committed
+            && self.can_confirm(target)
+        {
             self.peer_commit.probed_position = target;
+            // Readers see an applied state at once, and the bound only at the end of a flush, before the probes leave.
+            self.peer_commit.bound = target.max(self.peer_commit.bound);
             let leader = self.get_leader();
             for member in self.get_other_members() {
                 if self.membership.is_voter(member) && Some(member) != leader {
@@ -99,7 +106,7 @@ impl<M: StateMachine> Replica<M> {
             }
         }
         if let Some(position) = self.find_confirmed_position() {
-            self.peer_commit.bound = position.max(self.peer_commit.bound);
+            debug_assert!(position <= self.peer_commit.bound, "only a probed entry is confirmed");
             self.learn_commit(position);
         }
     }
