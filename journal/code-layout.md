@@ -65,3 +65,19 @@ A node with a memory limit of at least 1 GiB collapses that section into huge pa
 - Prepared scans by plan id: at most 5% of a node's time, for state that must survive restarts.
 - Other layouts for the Python workloads. `medical_claims` scans 2,000 to 1,000,000 rows per query, because its six templates
   need more than the index budget. That is the largest remaining cost of the held-out workloads.
+
+## Each change's own gain
+
+Six Python processes ran one template at a time on three nodes, with the same 12 million rows. The builds ran in the order
+start, stages, both, both, stages, start, on the busy machine. The figures are CPU µs per query, in both runs.
+
+| Client and nodes | Before | Stages removed | And the layout |
+|---|---|---|---|
+| `tracking` | 558; 516 | 558; 610 | 484; 487 |
+| `manifest` | 1,847; 1,601 | 1,965; 1,964 | 1,691; 1,605 |
+| `depot_throughput` | 744; 723 | 852; 809 | 625; 693 |
+| `area_exceptions` | 3,068; 2,505 | 2,597; 2,794 | 2,359; 2,599 |
+
+The layout takes 7% to 27% off. **The removed stages show no gain on these templates**, and three of them read 8% to 14% worse. That build
+ran from a `tmpfs` and the first from a disk, which maps code in other page sizes, so the loss may not be theirs. They were not measured
+one by one.
