@@ -78,6 +78,6 @@ start, stages, both, both, stages, start, on the busy machine. The figures are C
 | `depot_throughput` | 744; 723 | 852; 809 | 625; 693 |
 | `area_exceptions` | 3,068; 2,505 | 2,597; 2,794 | 2,359; 2,599 |
 
-The layout takes 7% to 27% off. **The removed stages show no gain on these templates**, and three of them read 8% to 14% worse. That build
-ran from a `tmpfs` and the first from a disk, which maps code in other page sizes, so the loss may not be theirs. They were not measured
-one by one.
+The layout takes 8% to 21% off. The removed stages read from 3% better to 14% worse here, but their builds ran from a `tmpfs`
+and the first from a disk. Three more runs with both on the `tmpfs` gave 591 against 533 for `tracking`, and 803 against 723 for
+`depot_throughput`. That gain is no larger than the spread between runs. The stages were not measured one by one.
