@@ -394,7 +394,13 @@ impl DirectoryService {
                     && (!directory_replicas.contains(node) || pool.is_port_closed(*node).await));
             is_absent.then_some(*node)
         };
-        Ok(join_all(unavailable_nodes.iter().map(check_node)).await.into_iter().flatten().collect())
+        let mut absent_nodes =
+            Vec::from_iter(join_all(unavailable_nodes.iter().map(check_node)).await.into_iter().flatten());
+        // The log would then keep all of them. The directory's replicas are back by the time that it commits the table.
+        if 2 * absent_nodes.len() >= active_node_count {
+            absent_nodes.retain(|node| !directory_replicas.contains(node));
+        }
+        Ok(absent_nodes)
     }
 
     /// These nodes get a new replica only if too few others can take it.
