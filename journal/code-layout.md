@@ -81,3 +81,25 @@ start, stages, both, both, stages, start, on the busy machine. The figures are C
 The layout takes 8% to 21% off. The removed stages read from 3% better to 14% worse here, but their builds ran from a `tmpfs`
 and the first from a disk. Three more runs with both on the `tmpfs` gave 591 against 533 for `tracking`, and 803 against 723 for
 `depot_throughput`. That gain is no larger than the spread between runs. The stages were not measured one by one.
+
+## Outcome
+
+The targets are missed. These runs had a 32-core EPYC to themselves. The builds ran at once on separate cores, and changed cores between the two runs.
+
+```sh
+restow-bench main-job --rows 30000000 --layout manual --duration 4s --concurrency 32   # 8 cores
+restow-bench scale --cluster FILE --rows 50000000 --days 2 --clients 100 \
+    --concurrency 100,100,100,100,600 --rate 6000 --duration 8s                        # 12 nodes, 16 cores
+python bench/compare_workloads.py held_out.NAME --rounds 2                             # 8 cores, four at once
+```
+
+[The benchmarks](../docs/benchmarks.md#the-main-job) have the figures.
+
+- The rate of `main-job` was 0.92 and 1.30 times that of `f1f3d9e`, against a target of 2. Trials of 4 s spread more than the gain.
+- Node CPU time on 12 nodes was 0.82 and 0.90 of that commit's, against 0.4. The last measurement, on 24 cores, gave 0.73.
+  The generators took 0.27 and 0.28 ms per query against 0.20, and p99 at saturation rose. Neither was traced.
+- Four held-out workloads took 0.24 of DuckDB's CPU time, against 0.15. The three that had a figure fell from 0.29, 0.34 and 0.33 to
+  0.18, 0.25 and 0.28. Those figures are from another day and include every other change since.
+- The layout did little for `main-job`: without the script, nodes took 524 and 461 µs per query, and with it 518 and 450. `FilePmdMapped`
+  stayed 0 on that machine, so the code was not in huge pages there.
+- The `lto` profile was not measured. Beside two other builds, and at a lower priority, it had not built after 690 s.
