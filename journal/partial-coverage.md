@@ -175,3 +175,18 @@ On 460 machines a steady state read 340 to 1,060 MB/s, and nodes extracted up to
 - `shipment_id = 1 OR device_id = 2` uses no index, even if both columns have one.
 - A copy that is seconds behind lets each query wait 300 ms for its rows. Only the hedge reaches another copy sooner.
 - An open container is shared only by the nodes that list it at the same row count. With 22 GB containers, the others' passes are minutes of one node.
+
+## The cliffs on a machine of their own
+
+One run, with the ordering by space and then time. The host was contended, but nothing else ran on the machine. Times are node CPU ms per query.
+
+| Case | Cliff | Nearest good case |
+|---|---|---|
+| `ts::DATE`; `date_trunc` | 49.4; 12.4 | 51.9; 11.8 |
+| Two regions; three keys with periods | 5.0; 2.4 | 2.3 for one; 1.0 for one |
+| `SELECT *` by key | 1.1 | 0.9 |
+| 567,000 rows | 26.9 | 10.2 for 242,000 |
+| Rows scanned for each of 1,000 keys | 1,544 | 6,945 for one key |
+
+**Many shapes at once still miss.** During the first builds, the medians of the shapes without an index rose 3 to 13 times, to at most 587 ms, where the
+aim is twice. No query failed. The cold data benchmark of that run did not start, for lack of a Python package.
