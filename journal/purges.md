@@ -57,6 +57,14 @@ bytes, as a varint and as text. The old purge failed it for each of the four pat
 Only the stored rows show which constants are their values, so this step precedes the rewrites, and an interrupted purge repeats it. Samples skip deleted rows,
 and a creation or split whose base version precedes the purge conflicts.
 
+## Bounds that returned after a restart
+
+With all 7 nodes killed during a purge, the table log's Raft files had old bounds after the purge had succeeded. The first guess was a rewrite that was committed
+but not published. A trace refuted it: the log was compacted with clean publications, and the bounds arrived afterwards. A container's new leader does not know
+the published version, so its first publication describes all recent appends for the row feed of global indexes. It took their bounds from blocks that the purge
+had replaced and `Collect` had yet to drop. A publication now leaves out the appends before the container's latest purge. If one of those was unpublished, the
+partitions fetch its rows from the container.
+
 ## The model
 
 `state/purges.rs` runs one purge beside a replica's move, a fill, a late append and a query of an earlier version. It has the real table log, and one flag for each
@@ -68,4 +76,5 @@ file. It finds no violation in 465 states, and finds one without each of its eig
 - A constant stays if its row's container expires before the purge. A restore keeps the root of a tree of format 3 until a later purge of that container.
 - A gateway's query log has the text of statements, in memory. It would need the tables of each entry, and to learn of their purges.
 - Each purge compacts the log of every container of the table, because a rejected append leaves its bounds there.
+- A deposed leader's publication from before the rewrite could arrive after the table log's compaction. The log would reject it, but keep the entry with its bounds. No test has shown this.
 - The fault harness runs purges, but does not search the files.
