@@ -151,7 +151,9 @@ def test_a_purge_erases_split_points_tree_bounds_layouts_and_descriptions(tmp_pa
             cluster.append_rows(table, rows)
         client = restow.connect(cluster.cluster_file, organize=False)
         for key in deleted_keys[:200]:
-            client.sql(f"SELECT sum(x) FROM learned WHERE key BETWEEN {key} AND {key + (4 << 42)}").to_arrow()
+            # Both bounds are deleted keys. A purge keeps a constant that no row has, even with the marker.
+            last_key = max(other_key for other_key in deleted_keys if other_key <= key + (4 << 42))
+            client.sql(f"SELECT sum(x) FROM learned WHERE key BETWEEN {key} AND {last_key}").to_arrow()
         cluster.run_command("organize", "learned", "--recurrence", "100000")
         for _ in range(3):
             cluster.run_command(
