@@ -1,7 +1,7 @@
 # A table that was created during a restart waited for a dead node
 
-**Found by** the test suite: `tables_that_are_created_long_after_a_death_work` failed once, and then in about 3 of 100 runs on a loaded machine.
-The build before the changes of that day failed as often.
+**Found by** the test suite: `tables_that_are_created_long_after_a_death_work` failed once, and then in 3 of 96 runs on a loaded machine.
+The build before the changes of that day failed 6 of 96.
 
 **Symptom.** With one of three nodes dead, a table that was created while another restarted stayed unavailable until the dead node returned.
 
@@ -10,3 +10,5 @@ The command committed once the restarted node was back. That node's replica then
 
 **Fix.** If half of the nodes are absent, the directory's own replicas do not count as absent, since the command needs them to commit.
 The leader decides that, and not the state machine, so that stored commands apply as before.
+
+**Test.** That one, which then passed 160 runs of 160, on a less loaded machine.
