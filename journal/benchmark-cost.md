@@ -40,6 +40,10 @@ that period. By count, a generator then regenerates 19 of 46 days. Publishing th
 Trials of up to 9.5 million answers then took **7 to 16 s**, against 16 to 38 s for up to 7 million in the run before, whose hosts took more CPU time. The 19.1 million of 5 minutes took **20 s**, which still misses
 the goal. It grows by about 0.7 s for each million answers, so the evaluation is now most of it.
 
+A window then read every selected row of each day that it could overlap, late rows included. Each day is now divided into three periods and one for its late rows. That change was not timed alone.
+With it, 36 to 40 generators checked trials of up to 2.3 million answers in **2 to 15 s**, 1.8 million beside four times the appends in 19 s, and a day of 127 million in 129 s, on hosts that took 13 to 22% of their time.
+Scans that return every row are shared by device, like table scans, so reading and checking all 1.5 billion rows takes 14 s.
+
 ## The load
 
 The generators took turns at one write stream, because an append that met a seal was uploaded again. They now send 96 plain appends at once, each

@@ -301,3 +301,82 @@ So the machines waited, each time for one of about 30 that were saturated. [Many
 
 **The question.** Do 120 machines get through 30 minutes at 70,000 queries a second, with a fault every minute, deletions, a slow scan under rewrites, herds and a hot block, with no wrong answer and no failed request?
 What is their peak, with enough generators? One machine has neither the cores nor racks to lose.
+
+The build was c6bcfc1f, on 120 servers and 40 generators, with a version retention of 21 minutes. Hosts took 5% of the servers' time at first, and 8% over the day. No generator was replaced, which was a mistake.
+
+| Phase | Measured | Limit | Half; 90%; last | Use of the 240 cores | Why the last were last |
+|---|---|---|---|---|---|
+| Loading | 33 s | About 10 s, by earlier runs' bare calls | Generators: 30.5; 31.6; 32.7 s | Nodes 10%, tunnel and kernel 17%, disk wait 2%, stolen 5%, idle 67% | All waited for the 96 appends in flight: a block took 107 ms to replicate. |
+| First index builds, beside 600 concurrent queries | Serving after 43 s. 195 queries timed out, 124 of them after 30 s. The longest append took 741 ms. | 7 s, for 1,650 core-seconds | Copies built: about 35; 37; 43 s | Builds 13%, scans 8%, network threads 8%, tunnel and kernel 19%, stolen 5%, idle 46% | Scans of partitions waited for a core, 171 ms on average and seconds at p99. Hot partitions have one copy until their index is activated. |
+| 2,400 concurrent queries | **97,000 to 100,000 queries/s** after the first 10 s | | A query: p50 22 ms, **p99 57 to 63 ms** | Scans 18%, network threads 13%, tunnel and kernel 22%, stolen 5%, idle 41% | The version, 17 ms of a scan's 22 on its node |
+| The day | **69,738 of 70,000 a second**; 332,817 failed | | A query: p50 27 ms, p99 983 ms; in the first 1,000 s, 23 and 156 ms | Scans 12%, network threads 12%, tunnel and kernel 27%, stolen 8%, idle 40% | See below. |
+| Checking the day | 129 s for 127 million answers, and 14 s for all rows | Goal: 15 s for a trial | Not recorded | | One generator was last by several seconds or more. |
+
+| The day | Result |
+|---|---|
+| Answers | **None wrong of 127.4 million.** All rows were then read and checked, with a rack destroyed. |
+| Appends; deletions | 104,400, none failed; p50 58 ms, p99 513 ms, the longest 3.13 s. 1,800 deletions; p50 108 ms. |
+| The scan | 1.16 billion rows in 1,197 s, exact. Of 4,686 sealed containers, 4,027 were rewritten meanwhile, and 2,008 freed at least 10.2 GB per copy. |
+| Herds of 40 | 78 rounds, 78 commits, 3,042 conflicts and no wasted byte |
+| 300 filters on one block | 443,807 queries in a minute, none failed; p50 32 ms, p99 176 ms |
+| Memory | At most 2.8 GB, 67% of the limit |
+
+Each fault lasted 20 to 60 s. The first 16 met no stalled generator:
+
+| Fault | p99 in the first 5 s; the rest; the 5 s after, ms | Longest append, ms | Failed |
+|---|---|---|---|
+| A node loses power | 110; 81; 168 | 502 | 0 |
+| A node is cut off | 97; 99; 104 | 882 | 0 |
+| A node is paused | 95; 82; 73 | 400 | 0 |
+| A node is destroyed, and replaced empty | 76; 81; 71 | 336 | 0 |
+| The table log's leader is paused | 97; 107; 106 | 658 | 0 |
+| That leader is killed | 132; 132; 109 | 476 | 0 |
+| 100 ms of delay on a node | 81; 79; 103 | 1,194 | 0 |
+| 10% loss on a node | 70; 70; 59 | 302 | 0 |
+| 3% loss on a rack | 101; 101; 76 | 367 | 0 |
+| 20 Mbit/s on a node | 77; 72; 63 | 326 | 0 |
+| A disk with 20 operations a second | 68; 74; 88 | 251 | 0 |
+| A node can only receive | 90; 84; 97 | 326 | 0 |
+| A node receives nothing from clients | 107; 107; 202 | 578 | 0 |
+| A rack is cut off | 750; 126; 283 | 1,095 | 0 |
+| Another, with a voter of the directory | 383; **329**; 863 | 1,707 | **42**, nearly all on its return |
+| A rack loses power | 146; **340**; **2,633** | 891 | **4,402**, on all generators, in the 20 s from its return |
+
+From the 17th minute on, 328,000 queries failed, whatever the fault and also between faults. Three generators, whose hosts took 24 to 34% of their time over the day, had 94% of all failures, and three more
+had nearly all the others. The other 34 had about 15 in all, through these faults: a rack paused, without power, cut off and destroyed; 30% loss on a node; 100 ms on the log's leader, which gave the longest append;
+and all 600 clients replaced at once. The stalled generators hide those faults' p99. Without the destroyed rack, p50 was 96 ms, so 108 servers were near their limit.
+
+### A later build, on busier hosts
+
+The same machines then ran eaf08a79 on a new table. Hosts now took **12 to 17%** of the servers' time, and bare calls reached only **183,000** a second (p50 5 ms, p99 55 ms). So this run cannot tell whether that build is slower.
+After the first build of the indexes, four generators that had lost the most time were left out. No answer was wrong.
+
+| Phase | Measured | Half; 90%; last | Use of the 240 cores | Why the last were last |
+|---|---|---|---|---|
+| Loading | 42 s, against a limit of 13 s | Generators: 34.6; 35.5; 42.0 s | Nodes 9%, tunnel and kernel 16%, stolen 13%, idle 61% | A slower machine: 35% of its time was stolen. |
+| First index builds | Serving after 40 s. Of the region queries, 25% used the index at 10 to 15 s, and 73% at 15 to 20 s. p99 was 85 ms from 45 s. 7 timed out, and the longest append took 863 ms. | Copies built: about 33; 34; 40 s | Builds 12%, scans 8%, network threads 10%, tunnel and kernel 24%, stolen 12%, idle 33% | Six copies were 3 s behind. |
+
+| Load | Answered/s | p50; p99, ms | Failed | Append p50; p99, ms | Version; core; scan, mean ms | Idle |
+|---|---|---|---|---|---|---|
+| Appends and table scans alone | | | | 44; 161 | | 79% |
+| 2,000/s, and two deletions of about 1,000 rows a second, which took 88 ms | 2,008 | 25; 138 | 0 | 58; 283 | 7; 1.1; 0.8 | 68% |
+| 60,000/s | 59,685 | 31; 168 | 0 | 163; 872 | 21; 3.2; 0.4 | 42% |
+| 100,000/s | 99,080 | 42; 409 | 0 | 148; 3,489 | 28; 9.3; 0.4 | 34% |
+| 120,000/s | 118,727 | 47; 726, and 204 on the median generator | 0 | 92; 572 | 29; 13; 0.4 | 27% |
+| 80,000/s, and 1.1 million rows/s | 77,936 | 74; rejected | 26,156; four generators fell behind | 138; 1,726 | 49; 18; 0.5 | 27% |
+| 10,000/s, and 5 million rows/s for 5 minutes | 9,515 | 82; rejected | 53,236, nearly all in the last 30 s | 993; 27,912 | 109; 8; not printed | 33% |
+
+**5 million rows a second were not sustained.** All were committed, but in 335 s, which is 4.5 million a second. The append p99 of a 5 s window grew from 0.5 s to 45 s, and 479,000 attempts were repeated. No window had a query p99
+under 120 ms. An id check took 367 ms and a version 109 ms, and the log got 966 checks of seals a second. That resembles [the loops on 460 machines](many-machines.md#what-stands-in-the-way), but was not traced.
+The run with two copies of each partition had held that rate, for under half a minute.
+
+The checks of the trials without a higher append rate took 2 to 15 s, and that of this one 68 s.
+
+### What stands in the way
+
+1. **A rack that returns fails queries**, although losing it fails next to none. After a power loss that lasted for 20 s, on every client. The cause was not traced. Its nodes have cold caches and copies that are behind.
+2. **A generator that loses a third of its time rejects its excess.** It no longer collapses, but its rejections set the p99 of the whole run.
+3. **Appends follow their leaders' hosts.** At 60,000 queries a second, staging took 78 ms against 15 ms on idle servers, and nodes fetched rows 315 times a second because the feed was late.
+4. **The version is still three quarters of a scan's time on its node**, and grows with stolen time.
+
+Not run: growth to 160 nodes, large queries, and a 5-minute trial without faults.
