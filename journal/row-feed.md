@@ -149,3 +149,12 @@ appends stopped, so it grows for at most 5 s. Sorts compare one word for each ro
 
 What stands in the way: each of four copies orders and encodes a row two or three times, and only one encoding would fit in its 250 ns. Second copies could take the first's
 segments instead. Likewise three replicas write each container row twice, which is 6 of the 8 bytes that may be written for each byte appended.
+
+## The cliffs on a quiet machine
+
+One run on 12 cores of their own, with 12 nodes. No query failed, and the checked answers were right.
+
+| Load | Queries' p99, ms | Appends' p99, ms |
+|---|---|---|
+| One append of 10 million rows, which took 9 s | 8 before; 9 in the 5 s after its commit | |
+| 1, 3 and 10 times 23 MB/s, with two indexes | 10; 10; 23 | 18; 25; 103 |

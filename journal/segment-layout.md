@@ -126,3 +126,8 @@ old rows read containers beside paced rebuilds: one timed out, and the p99 was 5
 The index space holds second copies of only the newer days, so a lost primary costs a pass over the old containers.
 
 On 21 million rows, the new order scans 15,500 rows for a region of 3,000, from 22,300, and 62,700 for an aggregate of a week, from 66,700.
+
+## An index that was not learned
+
+A run with 180 million rows on 6 nodes, with a quiet disk and 8 cores, gave no figures for cold data. It first waits for an index on `lat` that includes `carrier`, and
+eight rounds of grouped aggregates and `restow organize` created none. That is not traced.

@@ -14,6 +14,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
 const BUFFER_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -41,7 +42,7 @@ struct Conditions {
 /// Held bytes are delivered when the network heals, as TCP would retransmit them.
 pub struct Network {
     conditions: watch::Sender<Conditions>,
-    proxies: JoinSet<io::Result<()>>,
+    proxies: JoinSet<()>,
 }
 
 pub(super) fn get_source_address(index: usize) -> Ipv4Addr {
@@ -63,7 +64,13 @@ impl Network {
         self.proxies.spawn(async move {
             let mut connections = JoinSet::new();
             loop {
-                let (stream, source) = listener.accept().await?;
+                // An aborted connection or a lack of descriptors must not cut the node off for good.
+                let result =
+                    listener.accept().await.inspect_err(|error| eprintln!("proxy {address}: {error}"));
+                let Ok((stream, source)) = result else {
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                };
                 let caller = match source.ip() {
                     IpAddr::V4(ip) if ip.octets()[2] == 1 => Endpoint::Node(ip.octets()[3].into()),
                     _ => Endpoint::Clients,

@@ -15,6 +15,7 @@ use restow_protocol::messages::purge::StartPurge;
 use restow_protocol::messages::workload::SetTableLayout;
 use restow_rewrite::{PurgedRows, plan_copy};
 use restow_scan::{ScanOutput, ScanPlan};
+use restow_testkit::ClusterOptions;
 use restow_types::container::{CommitId, SourceRange};
 use restow_types::table::CHANGE_SOURCE;
 use restow_types::{
@@ -23,7 +24,7 @@ use restow_types::{
 };
 
 use super::run_sql;
-use crate::support::{start_cluster, wait_until};
+use crate::support::{start_cluster, start_cluster_with, wait_until};
 use crate::values::{TABLE, append_batches, create_table, get_schema};
 
 #[tokio::test]
@@ -179,7 +180,8 @@ async fn a_reorganization_can_leave_out_only_the_rows_of_a_purge_that_has_begun(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_purge_replaces_the_purged_constants_of_an_order_and_of_the_layout() {
-    let cluster = start_cluster().await;
+    // A node's organizer would remove the layout while a global index on its column is being built.
+    let cluster = start_cluster_with(ClusterOptions { no_merge: true, ..ClusterOptions::default() }).await;
     let client = cluster.create_client();
     create_table(&client, 1000).await;
     append_batches(&client, 0..100).await;
