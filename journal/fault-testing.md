@@ -198,6 +198,11 @@ found. A release build does not contain them.
 | `PartitionMissesAppend` | None needed | A wrong answer |
 | `PartitionReadsPastVersion` | None needed | A wrong answer |
 
+The test of `VoteWithOldDisk` could run for minutes without a verdict, depending on which node led the table log. Its fault wiped the disk in 30% of the
+episodes. The table log then elected no leader during the 120 s for which the intact node was cut off, and on its return that node stopped the groups that
+had lost commits. So no client saw a loss, and the checker had nothing to find: three of three such runs had no verdict after 200 s. That test's fault now always
+restores an old disk, and nine of nine runs took 6 to 7 s. Runs without an injected bug still wipe disks.
+
 ## Eight runs on an overloaded machine
 
 `restow-bench faults --duration 5m` at 6f36c45, in a debug build, at load averages of 100 to 140 on 32 cores. No checked answer was

@@ -300,7 +300,8 @@ impl Injector<'_> {
     async fn hide_rollback(&mut self, node: usize) -> Result<()> {
         let lagging_node = self.choose_other_node(&[node]);
         let intact_node = self.choose_other_node(&[node, lagging_node]);
-        let is_wiped = self.random.random_bool(0.3);
+        // With a wiped disk, the table log elects no leader while the intact node is cut off, so no client sees the loss.
+        let is_wiped = self.random.random_bool(0.3) && !self.holds_fault;
         let details = format!(
             "node{} loses commits (wiped: {is_wiped}), node{} lags, node{} is cut off",
             node + 1,
