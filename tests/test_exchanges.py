@@ -183,6 +183,13 @@ def test_a_large_query_moves_to_the_nodes_by_itself(client, engine, large_rows, 
     assert "on the nodes" in explain_query(client, query)
 
 
+def test_a_sort_of_a_whole_large_table_moves_to_the_nodes(client, large_rows):
+    query = "SELECT id FROM exchanged ORDER BY key DESC"
+    expected = large_rows.sort_by([("key", "descending"), ("id", "ascending")]).column("id")
+    assert client.sql(query).to_arrow().column("id") == expected
+    assert "partitioned by ranges" in explain_query(client, query)
+
+
 def test_a_small_query_of_a_large_table_stays_in_the_client(client, large_rows):
     for query in [
         "SELECT key % 8, count(*) FROM exchanged GROUP BY 1",

@@ -49,6 +49,9 @@ const MAX_STRIPE_COUNT: u32 = 64;
 const MAX_BUFFERED_BYTES: u64 = 64 << 20;
 /// A grouping starts again on the nodes once its pages and their plans are about to have this size, unless it is half done.
 const MIN_EXCHANGED_BYTES: u64 = 4 << 20;
+/// At this size it does so however far it has got. Page boundaries depend on the nodes' speed, but the pages have every group
+/// at least once, so groups of this size always move.
+const MAX_MERGED_BYTES: u64 = 16 << 20;
 /// The first pages of a filtered scan of a few containers may have found all its rows, so its cost is taken to be at most
 /// this many times theirs.
 const MAX_NARROW_EXTRAPOLATION: f64 = 64.0;
@@ -333,8 +336,10 @@ impl ScanDriver {
         // The outstanding requests will be like the latest. An exchange discards the work of the running ones.
         let ScanProgress { latest_page_bytes, latest_page_rows, total_row_count, .. } = self.progress;
         let running_row_count = self.running_requests.len() as u64 * latest_page_rows;
+        let expected_bytes = byte_count + self.get_request_count() as u64 * latest_page_bytes;
         self.reader.client.exchange_policy == ExchangePolicy::Always
-            || byte_count + self.get_request_count() as u64 * latest_page_bytes >= MIN_EXCHANGED_BYTES
+            || expected_bytes >= MAX_MERGED_BYTES
+            || expected_bytes >= MIN_EXCHANGED_BYTES
                 && self.count_done_rows() + running_row_count <= total_row_count / 2
     }
 

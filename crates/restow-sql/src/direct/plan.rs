@@ -12,7 +12,7 @@ use restow_types::{ColumnId, Result};
 
 use crate::BatchStream;
 use crate::explain::describe_scan;
-use crate::general::ReusablePlan;
+use crate::general::{ReusablePlan, is_known_to_move};
 use crate::query::QueryTable;
 use crate::scan::{Scan, create_first_row_id_aggregate, create_group_limit, find_or_append};
 use crate::sort::{SortField, collect_within, sort_batches};
@@ -75,6 +75,10 @@ impl DirectPlan {
         };
         let mut scan = Scan::new(table.clone(), output);
         scan.filters = select.filters;
+        // Only the general planner sorts on the nodes.
+        if !layout.sort_fields.is_empty() && is_known_to_move(&scan) {
+            return None;
+        }
         let remainder = Remainder::Columns { layout, row_limit, offset: select.offset };
         Some(Self { schema: select.schema, scan, remainder })
     }

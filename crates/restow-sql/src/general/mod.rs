@@ -120,6 +120,7 @@ use self::plan_text::describe_operators;
 pub use self::predicate::parse_predicate;
 pub(crate) use self::reusable::ReusablePlan;
 use self::session::{Catalog, SESSION};
+pub(crate) use self::stages::is_known_to_move;
 use self::stages::{DistributablePlan, SubplanLog};
 pub use self::stages::{Partitioning, StageOperators, WorkerLimits, WorkerPlan, hash_columns};
 pub(crate) use self::stored_numbers::Destination;

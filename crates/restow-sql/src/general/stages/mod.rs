@@ -47,6 +47,7 @@ use crate::exchange::{
     ExchangeJob, ExchangeOptions, StageDescription, StageInput, StageScan, StageStatistics,
 };
 use crate::query::{QueryContext, QueryTable};
+use crate::scan::Scan;
 use crate::{BatchStream, stack};
 
 /// A scan that returns this many rows, or this many bytes, costs the client more than starting again on the nodes.
@@ -114,6 +115,17 @@ pub(super) fn is_large_scan(output: &ScanOutput, summary: &ScanSummary) -> bool 
         }
         _ => false,
     }
+}
+
+/// Returns whether the operators above `scan` move to the nodes before it has returned a row.
+pub(crate) fn is_known_to_move(scan: &Scan) -> bool {
+    returns_all_rows(scan)
+        && scan.table.get_row_count() >= LARGE_SCAN_ROWS
+        && DistributablePlan::find_options(&scan.table.query, std::slice::from_ref(&scan.table)).is_some()
+}
+
+fn returns_all_rows(scan: &Scan) -> bool {
+    matches!(scan.output, ScanOutput::Rows { top_k: None, .. }) && scan.filters.is_empty()
 }
 
 /// Exchanges hold the string and binary types of stored columns, whose buffers have only the values of their rows.
@@ -213,9 +225,7 @@ impl DistributablePlan {
     /// Without a filter, the size of a scan is known before it runs.
     fn is_known_large(&self) -> bool {
         let is_large = |provider: &ScanProvider| {
-            matches!(provider.scan.output, ScanOutput::Rows { top_k: None, .. })
-                && provider.scan.filters.is_empty()
-                && provider.estimate_row_count() >= LARGE_SCAN_ROWS
+            returns_all_rows(&provider.scan) && provider.estimate_row_count() >= LARGE_SCAN_ROWS
         };
         self.options.is_forced
             || self
