@@ -161,6 +161,8 @@ LARGE_QUERIES = [
     "SELECT count(*), sum(a.id - b.id) FROM {t} a JOIN {t} b ON a.key = b.id",
     "SELECT sum(n % 1000 * id) FROM (SELECT id, rank() OVER (ORDER BY greatest(key, 1000000)) AS n FROM {t})",
     "SELECT id FROM {t} ORDER BY key + 1, id DESC LIMIT 5 OFFSET 5000000",
+    # The first few pages of each node cover most of these rows.
+    "SELECT count(DISTINCT key * 7919) FROM {t} WHERE id < 2400000",
 ]
 
 
