@@ -1,15 +1,10 @@
 //! Starts the recovery of groups that cannot prove that they hold every acknowledged commit.
 
-use std::collections::BTreeMap;
-
 use futures::future::try_join_all;
-use restow_format::RowIdBitmap;
 use restow_protocol::NodeEntry;
-use restow_protocol::messages::recovery::{
-    ExchangeNodes, GroupLoss, RecoverCluster, RecoveryReport, RecoveryScope,
-};
+use restow_protocol::messages::recovery::{ExchangeNodes, RecoverCluster, RecoveryReport, RecoveryScope};
 use restow_types::directory::NodeInfo;
-use restow_types::{Error, ErrorCode, ErrorKind, GroupId, NodeId, Result, TableId};
+use restow_types::{Error, ErrorKind, GroupId, NodeId, Result};
 
 use crate::{Client, NodeReport};
 
@@ -31,18 +26,10 @@ impl Client {
                 "every node of the cluster file is named as lost; add a surviving node to the file",
             )
         })?;
-        let cached_deletions = match scope {
-            RecoveryScope::Cluster => {
-                self.run_until_deadline(self.read_cached_deletions(&live_nodes)).await?
-            }
-            _ => BTreeMap::new(),
-        };
         let request = RecoverCluster { scope, live_nodes, lost_nodes: lost_nodes.to_vec() };
         let call = async { Ok(self.get_pool().call(coordinator, &request).await) };
         match self.run_until_deadline(call).await {
-            Ok(result) if scope == RecoveryScope::Cluster => {
-                Ok(self.salvage_tables(result?, cached_deletions).await)
-            }
+            Ok(result) if scope == RecoveryScope::Cluster => Ok(self.salvage_tables(result?).await),
             Ok(result) => Ok(result?),
             Err(error) if scope == RecoveryScope::Estimate => Err(error),
             Err(error) => {
@@ -54,31 +41,12 @@ impl Client {
     }
 
     /// Adds the failures to `report`.
-    async fn salvage_tables(
-        &self,
-        mut report: RecoveryReport,
-        cached_deletions: BTreeMap<TableId, RowIdBitmap>,
-    ) -> RecoveryReport {
-        for (table, rows) in cached_deletions {
-            let may_lose_deletions = |loss: &&GroupLoss| {
-                loss.group.get_table() == Some(table) && (loss.loses_deletions || loss.published.is_none())
-            };
-            let Some(loss) = report.groups.iter().find(may_lose_deletions) else { continue };
-            match self.repeat_deletions(&loss.table_name, table, rows, &report.groups).await {
-                Ok(0) => {}
-                Ok(row_count) => {
-                    report.has_changes = true;
-                    report.repeated_deletions.insert(loss.table_name.clone(), row_count);
-                }
-                Err(error) if error.is_rejection(ErrorCode::TableMissing) => {}
-                Err(error) => report.failures.push(error.with_context(format_args!(
-                    "cannot repeat the lost deletions of table {:?}",
-                    loss.table_name
-                ))),
-            }
-        }
+    async fn salvage_tables(&self, mut report: RecoveryReport) -> RecoveryReport {
         for loss in report.groups.iter().filter(|loss| !loss.lost_blocks.is_empty()) {
             let GroupId::Container(key) = loss.group else { continue };
+            if !report.reconciled_tables.contains(&key.table) {
+                continue;
+            }
             report.has_changes = true;
             let result = self.salvage_container(&loss.table_name, key, &report.groups).await;
             report.failures.extend(result.err().map(|error| error.with_context(loss.group)));

@@ -1,14 +1,15 @@
 //! The requests of a forced recovery. One node coordinates it, so that it outlasts the operator's connection.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
+use bytes::Bytes;
 use restow_types::container::{AppendRecord, CommitId, ContainerDefinition};
 use restow_types::directory::{Assignment, NodeInfo, Placement, RenameList, TokenDelta, Topology};
-use restow_types::table::DeletionView;
-use restow_types::table::{ContainerPosition, Publication};
+use restow_types::table::{ContainerPosition, DeletionView, Publication, TableSnapshot};
 use restow_types::{
-    BlockId, ColumnId, ColumnType, ContainerKey, ContainerVersion, Error, GroupId, LogPosition, NodeId,
-    TableId,
+    BlockId, ColumnId, ColumnType, ContainerId, ContainerKey, ContainerVersion, Error, GroupId, LogPosition,
+    NodeId, TableId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,8 @@ pub struct RecoveryReport {
     pub has_changes: bool,
     /// For each table's name, the rows whose lost deletions were still in a node's memory, and have been repeated.
     pub repeated_deletions: BTreeMap<String, u64>,
+    /// The tables for which [`ReconcileTable`] has succeeded. A salvage in another could copy deleted rows.
+    pub reconciled_tables: BTreeSet<TableId>,
 }
 
 /// What a group may lose, judged from the state before its recovery.
@@ -209,18 +212,28 @@ impl Request for ConfirmTable {
     }
 }
 
-/// Makes a table's log agree with the directory, and discard the containers without a survivor. A log that is
-/// recovering does that by itself.
+/// Makes a table's log agree with the directory, discard the containers without a survivor, and repeat the lost
+/// deletions. A log that is recovering does that by itself.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReconcileTable {
     pub table: TableId,
+    pub live_nodes: Vec<NodeId>,
+    /// The blocks of deleted row ids that no replica has intact.
+    pub lost_blocks: BTreeMap<ContainerId, Vec<BlockId>>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reconciliation {
+    /// The log waits for this many containers, and its readers get `error`.
+    Recovering { pending_count: usize, error: Error },
+    /// With the number of rows that have been deleted again since the last such response.
+    Complete { repeated_row_count: u64 },
 }
 
 impl Request for ReconcileTable {
     const METHOD: &'static str = "table.reconcile";
     const IS_READ_ONLY: bool = false;
-    /// While the log is recovering, the number of containers that it waits for, and the error of its readers.
-    type Response = Option<(usize, Error)>;
+    type Response = Reconciliation;
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Node
@@ -377,17 +390,56 @@ pub struct LostBlock {
     pub row_count: u64,
 }
 
-/// Returns the latest version of each table whose deleted rows the node has in memory, by lineage.
+/// Reads the current version of a table, even if that has yet to repeat its lost deletions.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct ListCachedDeletions;
+pub struct ReadFencedTable {
+    pub table: TableId,
+}
+
+impl Request for ReadFencedTable {
+    const METHOD: &'static str = "table.read_fenced";
+    const IS_READ_ONLY: bool = true;
+    /// `None` for a dropped table.
+    type Response = Option<TableSnapshot>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
+/// Makes a container's leader commit and publish a change that only deletes the rows of `block`, which are published.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RepeatDeletions {
+    pub key: ContainerKey,
+    /// Those of the change. They start at the table's number of changes.
+    pub offsets: Range<u64>,
+    pub block: Bytes,
+}
+
+impl Request for RepeatDeletions {
+    const METHOD: &'static str = "container.repeat_deletions";
+    const IS_READ_ONLY: bool = false;
+    const CHANNEL: Channel = Channel::Bulk;
+    type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
+/// Returns the latest versions of a table whose deleted rows the node has in memory.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListCachedDeletions {
+    pub table: TableId,
+}
 
 impl Request for ListCachedDeletions {
     const METHOD: &'static str = "recovery.list_cached_deletions";
     const IS_READ_ONLY: bool = true;
-    type Response = Vec<(TableId, DeletionView)>;
+    type Response = Vec<DeletionView>;
 
     fn get_required_access(&self) -> Access<'_> {
-        Access::ClusterAdmin
+        Access::Node
     }
 }
 
@@ -403,11 +455,11 @@ pub struct ReadCachedDeletions {
 impl Request for ReadCachedDeletions {
     const METHOD: &'static str = "recovery.read_cached_deletions";
     const IS_READ_ONLY: bool = true;
-    const CHANNEL: crate::Channel = crate::Channel::Bulk;
+    const CHANNEL: Channel = Channel::Bulk;
     type Response = ();
 
     fn get_required_access(&self) -> Access<'_> {
-        Access::ClusterAdmin
+        Access::Node
     }
 }
 

@@ -94,14 +94,14 @@ impl DeletionCache {
             .map(|it| it.1.clone())
     }
 
-    /// Returns the latest cached version of each generation.
-    pub fn list_views(&self) -> Vec<(TableId, DeletionView)> {
+    /// Returns the latest cached version of each generation of `table`.
+    pub fn list_views(&self, table: TableId) -> Vec<DeletionView> {
         let describe_generation = |generation: &Generation| {
-            let (table, lineage, expiry_version) = generation.key;
+            let (_, lineage, expiry_version) = generation.key;
             let position = generation.versions.iter().map(|(position, _)| *position).max()?;
-            Some((table, DeletionView { lineage, expiry_version, position }))
+            Some(DeletionView { lineage, expiry_version, position })
         };
-        self.0.lock().iter().filter_map(describe_generation).collect()
+        self.0.lock().iter().filter(|it| it.key.0 == table).filter_map(describe_generation).collect()
     }
 
     /// `snapshot` is `None` for a dropped table. Unless it has the holders of `view`, this fails with
@@ -158,9 +158,16 @@ impl DeletionCache {
         });
         // The queries that wait for the log then find the version.
         let (rows, _log) = load.await.map_err(Error::internal)??;
-        if let Some(generation) = self.0.lock().iter_mut().find(|generation| generation.key == key) {
+        let mut generations = self.0.lock();
+        if let Some(generation) = promote_element(&mut generations, |generation| generation.key == key) {
             generation.versions.truncate(CACHED_VERSION_COUNT - 1);
             generation.versions.push_front((view.position, rows.clone()));
+            // A load that fails evicts nothing, because a forced recovery may then need the earlier generations.
+            let mut table_count = 0;
+            generations.retain(|generation| {
+                table_count += usize::from(generation.key.0 == table);
+                generation.key.0 != table || table_count <= GENERATIONS_PER_TABLE
+            });
         }
         Ok(rows)
     }
@@ -172,12 +179,7 @@ impl DeletionCache {
     ) -> Option<Arc<tokio::sync::Mutex<DeletionLog>>> {
         let mut generations = self.0.lock();
         if can_start && generations.iter().all(|generation| generation.key != key) {
-            let mut table_count = 1;
-            generations.retain(|generation| {
-                table_count += usize::from(generation.key.0 == key.0);
-                (generation.key.0 != key.0 || table_count <= GENERATIONS_PER_TABLE)
-                    && generation.last_use_time.elapsed() < IDLE_TIMEOUT
-            });
+            generations.retain(|generation| generation.last_use_time.elapsed() < IDLE_TIMEOUT);
             let last_use_time = Instant::now();
             generations.push_front(Generation {
                 key,

@@ -1,13 +1,18 @@
 //! A holder's deletion blocks: validates uploaded ones, merges small ones, and serves them to scans.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use restow_format::{EncodedBlock, decode_deletion_block, list_last_row_ids};
+use restow_protocol::HandlerError;
 use restow_protocol::messages::change::ReadDeletions;
-use restow_state::container::{ContainerCommand, DeletionBlock};
-use restow_state::table::TableSnapshot;
+use restow_protocol::messages::recovery::RepeatDeletions;
+use restow_state::container::{
+    Change, Commit, CommitAnnotation, CommitId, CommitKind, ContainerCommand, DeletionBlock, SourceCheck,
+    SourceRange,
+};
+use restow_state::table::{CHANGE_SOURCE, TableSnapshot};
 use restow_types::{
     BlockId, ContainerId, ContainerVersion, Error, ErrorCode, ErrorKind, Result, RowIdSet, serialize,
 };
@@ -62,6 +67,64 @@ pub(super) async fn handle_read_deletions(
     .await
 }
 
+pub(super) async fn handle_repeat_deletions(
+    service: Arc<ContainerService>,
+    RepeatDeletions { key, offsets, block }: RepeatDeletions,
+) -> Result<(), HandlerError> {
+    let leadership = service.get_leadership(key).await?;
+    let (row_ids, block) =
+        run_blocking(move || Ok((decode_deletion_block(&block)?, EncodedBlock::from_bytes(block)?))).await?;
+    let replica = &leadership.replica;
+    let get_version = || replica.storage.state.read().get_version();
+    let node = &replica.shared.node;
+    let create_command = |id: BlockId| {
+        let commit = Commit {
+            id: CommitId::for_append(CHANGE_SOURCE, &format!("repetition/{:032x}", rand::random::<u128>())),
+            content_digest: 0,
+            upload: id.upload,
+            kind: CommitKind::Append,
+            added_blocks: Vec::new(),
+            clock_ms: leadership.get_clock_ms(),
+            annotation: CommitAnnotation {
+                author: node.pool.get_node_name(node.id),
+                description: "repeat lost deletions".to_owned(),
+                unix_time_ms: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis()
+                    as u64,
+            },
+            change: Some(Change {
+                deletion_blocks: vec![describe_deletion_block(
+                    id,
+                    &block,
+                    list_last_row_ids(&row_ids).into_keys(),
+                )],
+                row_count: row_ids.len(),
+            }),
+        };
+        let published_end = Some(offsets.start);
+        let range = SourceRange { source: CHANGE_SOURCE.to_owned(), offsets };
+        let source = Some(SourceCheck { range, published_end });
+        // No version has had the random id.
+        ContainerCommand::CommitAppend { commit: Box::new(commit), checked_version: get_version(), source }
+    };
+    leadership.commit_archive(&block, create_command).await?;
+    Ok(leadership.publish_version(get_version()).await.map(drop)?)
+}
+
+/// Describes a block that has yet to commit.
+fn describe_deletion_block(
+    id: BlockId,
+    block: &EncodedBlock,
+    targets: impl Iterator<Item = ContainerId>,
+) -> DeletionBlock {
+    DeletionBlock {
+        id,
+        fingerprint: block.fingerprint,
+        versions: ContainerVersion(0)..=ContainerVersion(0),
+        targets: RowIdSet::for_containers(targets),
+        is_merged: false,
+    }
+}
+
 /// Returns the uploaded blocks that `block` is or contains, given its stored `bytes`.
 pub(crate) fn unpack_deletion_block(
     block: &DeletionBlock,
@@ -90,7 +153,8 @@ impl ContainerReplica {
         id: BlockId,
         block: EncodedBlock,
     ) -> Result<DeletionBlock> {
-        let decode = move || Ok(list_last_row_ids(&decode_deletion_block(&block.bytes)?));
+        let bytes = block.bytes.clone();
+        let decode = move || Ok(list_last_row_ids(&decode_deletion_block(&bytes)?));
         let last_row_ids = self.shared.workers.run_for_append(decode).await?;
         let find_missing_row = |snapshot: &TableSnapshot| {
             let is_published = |container: ContainerId, row_id: u64| {
@@ -113,13 +177,7 @@ impl ContainerReplica {
                  run the statement again"
             )).with_code(ErrorCode::DeletionsExpired));
         }
-        Ok(DeletionBlock {
-            id,
-            fingerprint: block.fingerprint,
-            versions: ContainerVersion(0)..=ContainerVersion(0),
-            targets: RowIdSet::for_containers(last_row_ids.into_keys()),
-            is_merged: false,
-        })
+        Ok(describe_deletion_block(id, &block, last_row_ids.into_keys()))
     }
 }
 

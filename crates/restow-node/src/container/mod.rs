@@ -129,6 +129,7 @@ impl ContainerService {
         router.register_with_payload(self, transfer::handle_fetch_block);
         router.register_with_payload(self, corrupt_blocks::handle_fetch_corrupt_block);
         router.register_with_payload(self, deletions::handle_read_deletions);
+        router.register(self, deletions::handle_repeat_deletions);
         router.register(self, recovery::handle_read_container_state);
         router.register(self, recovery::handle_read_id_archive);
         router.register(self, recovery::handle_follow_seal);

@@ -26,19 +26,16 @@ impl Node {
         }
     }
 
+    pub(crate) fn open_holder_store(&self, table: TableId, holder: &ContainerEntry) -> RemoteBlockStore {
+        let key = ContainerKey { table, container: holder.definition.id };
+        let replicas = holder.replicas.clone();
+        let version = holder.publication.version;
+        RemoteBlockStore::new(self.pool.clone(), key, version, FETCH_TIMEOUT, move |_| replicas.clone())
+    }
+
     async fn fetch_deleted_rows(&self, table: TableId, view: DeletionView) -> Result<DeletedRows> {
         let handle = self.versions.get_handle(table);
-        let open_store = |entry: &ContainerEntry| {
-            let key = ContainerKey { table, container: entry.definition.id };
-            let replicas = entry.replicas.clone();
-            RemoteBlockStore::new(
-                self.pool.clone(),
-                key,
-                entry.publication.version,
-                FETCH_TIMEOUT,
-                move |_| replicas.clone(),
-            )
-        };
+        let open_store = |entry: &ContainerEntry| self.open_holder_store(table, entry);
         let cached_snapshot = handle.get_cached_snapshot();
         if let Ok(rows) = self.deletions.load_rows(table, view, cached_snapshot.as_deref(), open_store).await
         {

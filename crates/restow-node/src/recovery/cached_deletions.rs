@@ -2,23 +2,69 @@
 //!
 //! A node that has followed a lost history restarts, so each of these ids names the row that was deleted.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use restow_format::{MAX_DELETION_BLOCK_ROWS, encode_deletion_blocks};
+use futures::future::try_join_all;
+use restow_format::{MAX_DELETION_BLOCK_ROWS, RowIdBitmap, decode_deletion_block, encode_deletion_blocks};
 use restow_protocol::messages::recovery::{ListCachedDeletions, ReadCachedDeletions};
 use restow_types::table::DeletionView;
-use restow_types::{Error, Result, TableId};
+use restow_types::{Error, NodeId, Result, TableId};
 
 use super::RecoveryService;
+use crate::Node;
 use crate::container::run_blocking;
+
+/// Returns the latest cached version of each lineage of `table`, with a node that has it. Each of `nodes` must answer.
+pub(super) async fn list_cached_views(
+    node: &Node,
+    table: TableId,
+    nodes: &[NodeId],
+) -> Result<Vec<(NodeId, DeletionView)>> {
+    node.pool.discover_nodes(nodes).await;
+    let list_views = async |id: &NodeId| {
+        node.pool.call(*id, &ListCachedDeletions { table }).await.map_err(|error| {
+            let name = node.pool.get_node_name(*id);
+            Error::from(error).with_context(format_args!(
+                "node {name:?} may have deleted row ids of table {table}; start it, or name it as lost"
+            ))
+        })
+    };
+    let mut latest_views = HashMap::new();
+    for (id, views) in nodes.iter().zip(try_join_all(nodes.iter().map(list_views)).await?) {
+        for view in views {
+            let latest = latest_views.entry(view.lineage).or_insert((*id, view));
+            if (view.position, view.expiry_version) > (latest.1.position, latest.1.expiry_version) {
+                *latest = (*id, view);
+            }
+        }
+    }
+    Ok(latest_views.into_values().collect())
+}
+
+/// Returns the deleted rows of `table` that any of `nodes` has in memory.
+pub async fn read_cached_deletions(node: &Node, table: TableId, nodes: &[NodeId]) -> Result<RowIdBitmap> {
+    let mut rows = RowIdBitmap::new();
+    for (id, view) in list_cached_views(node, table, nodes).await? {
+        let mut request = ReadCachedDeletions { table, view, first_row_id: 0 };
+        while let ((), block) = node.pool.call_with_payload(id, &request, Bytes::new()).await?
+            && !block.is_empty()
+        {
+            let row_ids = run_blocking(move || decode_deletion_block(&block)).await?;
+            request.first_row_id = row_ids.max().unwrap_or_default() + 1;
+            rows |= row_ids;
+        }
+    }
+    Ok(rows)
+}
 
 impl RecoveryService {
     pub(super) async fn list_cached_deletions(
         self: Arc<Self>,
-        _: ListCachedDeletions,
-    ) -> Result<Vec<(TableId, DeletionView)>> {
-        Ok(self.node.deletions.list_views())
+        request: ListCachedDeletions,
+    ) -> Result<Vec<DeletionView>> {
+        Ok(self.node.deletions.list_views(request.table))
     }
 
     pub(super) async fn read_cached_deletions(

@@ -4,18 +4,16 @@
 //! judged by its replicas, and is compared with its table's log only while that log is known to be complete.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Instant;
 
 use futures::{StreamExt, stream};
-use restow_protocol::TableHandle;
-use restow_protocol::messages::directory::TableLocation;
 use restow_protocol::messages::recovery::{
-    AppliedContainer, DirectoryCopy, FindForkBase, FindLostBlocks, GroupLoss, LostBlock, StoredReplica,
+    AppliedContainer, DirectoryCopy, FindForkBase, FindLostBlocks, GroupLoss, LostBlock, ReadFencedTable,
+    StoredReplica,
 };
 use restow_state::directory::Placement;
 use restow_state::table::{ContainerPosition, TableSnapshot};
-use restow_types::{ContainerKey, Error, GroupId, NodeId, TableId};
+use restow_types::{BlockId, ContainerId, ContainerKey, Error, GroupId, NodeId, TableId};
 
 use super::inventory::Inventories;
 use super::plan::Plan;
@@ -28,6 +26,8 @@ const MAX_CONCURRENT_TABLES: usize = 32;
 #[derive(Default)]
 pub(super) struct LossEstimate {
     pub groups: BTreeMap<GroupId, GroupLoss>,
+    /// See [`RecoveryReport::repeated_deletions`](restow_protocol::messages::recovery::RecoveryReport).
+    pub repeated_deletions: BTreeMap<String, u64>,
     /// The tables whose logs may have lost publications, or were unavailable. Each has an entry in `groups`.
     stale_tables: BTreeSet<TableId>,
     /// Whether a round has seen all the directory's groups. A later group without replicas is new, not lost.
@@ -100,7 +100,7 @@ impl<'a> Survey<'a> {
         self.replicas.iter().filter_map(find_nodes).collect()
     }
 
-    fn get_table_name(&self, table: TableId) -> String {
+    pub fn get_table_name(&self, table: TableId) -> String {
         let name = self.node.authenticator.get_table_name(table).filter(|name| !name.is_empty());
         name.or_else(|| Some((*self.table_names.get(&table)?).to_owned()))
             .unwrap_or_else(|| table.to_string())
@@ -150,11 +150,11 @@ impl<'a> Survey<'a> {
     }
 
     /// Returns `None` if the log is unavailable, and `Some(None)` if the table has been dropped.
-    pub async fn read_table(&self, table: TableId) -> Option<Option<Arc<TableSnapshot>>> {
-        let replicas = self.placements.get(&GroupId::Table(table))?.list_holders();
-        let location = TableLocation { id: table, name: self.get_table_name(table), replicas };
-        let handle = TableHandle::new(self.node.pool.clone(), location);
-        handle.read_snapshot_unless_dropped(Instant::now() + CALL_TIMEOUT).await.ok()
+    pub async fn read_table(&self, table: TableId) -> Option<Option<TableSnapshot>> {
+        let group = GroupId::Table(table);
+        let replicas = self.placements.get(&group)?.list_holders();
+        let deadline = Instant::now() + CALL_TIMEOUT;
+        Some(self.node.pool.call_leader(group, &replicas, &ReadFencedTable { table }, deadline).await.ok()?.0)
     }
 }
 
@@ -232,6 +232,17 @@ impl LossEstimate {
             }
         }
         failures
+    }
+
+    /// Returns the blocks of deleted row ids that `table` has lost.
+    pub fn list_lost_deletion_blocks(&self, table: TableId) -> BTreeMap<ContainerId, Vec<BlockId>> {
+        let list_blocks = |loss: &GroupLoss| {
+            let GroupId::Container(key) = loss.group else { return None };
+            let blocks = loss.lost_blocks.iter().filter(|block| key.table == table && block.row_count == 0);
+            let ids = Vec::from_iter(blocks.map(|block| block.id));
+            (!ids.is_empty()).then_some((key.container, ids))
+        };
+        self.groups.values().filter_map(list_blocks).collect()
     }
 
     fn record_lost_blocks(&mut self, loss: GroupLoss, applied: ContainerPosition, blocks: Vec<LostBlock>) {

@@ -9,6 +9,7 @@ use restow_state::directory::{Assignment, ClusterInventory, InitialReplica, Plac
 use restow_state::table::TableInventory;
 use restow_types::{Error, GroupId, NodeId, Result, TableId};
 
+use super::cached_deletions::list_cached_views;
 use crate::Node;
 
 pub(super) type Inventories = Vec<(NodeId, NodeInventory)>;
@@ -84,9 +85,10 @@ pub async fn collect_table_inventory(
     let holders = BTreeSet::from_iter(directory.placements.values().flat_map(Placement::list_holders));
     let mut nodes = &holders - &directory.lost_nodes;
     nodes.extend(live_nodes);
+    let nodes = Vec::from_iter(nodes);
     let container_count = directory.count_container_ids();
     let mut containers = BTreeMap::new();
-    for (holder, inventory) in read_inventories(node, &Vec::from_iter(nodes), Some(table)).await? {
+    for (holder, inventory) in read_inventories(node, &nodes, Some(table)).await? {
         for replica in inventory.replicas {
             let Some(definition) = replica.definition else { continue };
             if !holders.contains(&holder) || definition.id.0 >= container_count {
@@ -96,5 +98,11 @@ pub async fn collect_table_inventory(
             *position = replica.applied.map(|it| it.log_position).unwrap_or_default().max(*position);
         }
     }
-    Ok(TableInventory { container_count, containers, is_restored: directory.is_confirmed })
+    let has_cached_deletions = !list_cached_views(node, table, &nodes).await?.is_empty();
+    Ok(TableInventory {
+        container_count,
+        containers,
+        is_restored: directory.is_confirmed,
+        has_cached_deletions,
+    })
 }

@@ -18,13 +18,14 @@ use futures::{StreamExt, stream};
 use restow_protocol::Router;
 use restow_protocol::messages::placement::{ForceRecovery, ResetPlacement, Resynchronize};
 use restow_protocol::messages::recovery::{
-    AbandonFile, ExchangeNodes, KnownNodes, ListPlacements, MarkNodesLost, ReconcileTable, RecoverCluster,
-    RecoveryReport, RecoveryScope,
+    AbandonFile, ExchangeNodes, KnownNodes, ListPlacements, MarkNodesLost, ReconcileTable, Reconciliation,
+    RecoverCluster, RecoveryReport, RecoveryScope,
 };
 use restow_state::directory::Placement;
-use restow_types::{ContainerKey, Error, ErrorKind, GroupId, NodeId, Result};
+use restow_types::{ContainerKey, Error, ErrorKind, GroupId, NodeId, Result, TableId};
 use tokio::sync::Mutex;
 
+pub use self::cached_deletions::read_cached_deletions;
 use self::estimate::{LossEstimate, Survey};
 pub use self::inventory::{collect_cluster_inventory, collect_table_inventory};
 use self::inventory::{merge_inventories, read_inventories};
@@ -98,6 +99,7 @@ struct RoundOutcome {
     /// The number of containers that recovering table logs wait for.
     pending_container_count: usize,
     leaderless_copy_count: u64,
+    reconciled_tables: BTreeSet<TableId>,
     failures: Vec<Error>,
 }
 
@@ -124,6 +126,7 @@ impl Recovery<'_> {
                 is_provisional,
                 pending_container_count,
                 leaderless_copy_count,
+                reconciled_tables,
                 mut failures,
             } = outcome;
             // A group that keeps changing is no progress.
@@ -143,7 +146,14 @@ impl Recovery<'_> {
                     tracing::warn!("a forced recovery has accepted this loss: {loss:?}");
                 }
                 let has_changes = self.has_changes.load(Ordering::Relaxed);
-                return Ok(RecoveryReport { groups, failures, has_changes, ..RecoveryReport::default() });
+                let repeated_deletions = estimate.repeated_deletions;
+                return Ok(RecoveryReport {
+                    groups,
+                    failures,
+                    has_changes,
+                    repeated_deletions,
+                    reconciled_tables,
+                });
             }
             tokio::time::sleep(ROUND_DELAY).await;
         }
@@ -210,12 +220,12 @@ impl Recovery<'_> {
         if outcome.changed_groups.is_empty() && self.scope == RecoveryScope::Cluster {
             outcome.is_provisional = plan.is_provisional;
             outcome.leaderless_copy_count = plan.leaderless_copy_count;
-            self.reconcile_tables(&mut outcome, &plan, &placements).await;
+            outcome.failures.extend(estimate.add_lost_blocks(&survey).await);
+            self.reconcile_tables(&mut outcome, &survey, estimate).await;
             let waiting_groups = plan.waiting_groups.iter().filter(|group| placements.contains_key(group));
             let describe_wait =
                 |group| Error::unavailable(format!("{group} still waits for its other replicas"));
             outcome.failures.extend(waiting_groups.map(describe_wait));
-            outcome.failures.extend(estimate.add_lost_blocks(&survey).await);
         }
         Ok(outcome)
     }
@@ -316,23 +326,37 @@ impl Recovery<'_> {
     async fn reconcile_tables(
         &self,
         outcome: &mut RoundOutcome,
-        plan: &Plan,
-        placements: &BTreeMap<GroupId, Placement>,
+        survey: &Survey<'_>,
+        estimate: &mut LossEstimate,
     ) {
-        let calls = Vec::from_iter(placements.iter().filter_map(|(&group, placement)| {
-            let table =
-                group.get_table().filter(|_| !group.is_container() && !plan.groups.contains_key(&group))?;
+        let calls = Vec::from_iter(survey.placements.iter().filter_map(|(&group, placement)| {
+            let table = group
+                .get_table()
+                .filter(|_| !group.is_container() && !survey.plan.groups.contains_key(&group))?;
             let holders = placement.list_holders();
+            let lost_blocks = estimate.list_lost_deletion_blocks(table);
             Some(async move {
+                let request = ReconcileTable { table, live_nodes: self.live_nodes.to_vec(), lost_blocks };
                 let deadline = Instant::now() + CALL_TIMEOUT;
-                self.node.pool.call_leader(group, &holders, &ReconcileTable { table }, deadline).await
+                (table, self.node.pool.call_leader(group, &holders, &request, deadline).await)
             })
         }));
         let mut results = stream::iter(calls).buffer_unordered(MAX_CONCURRENT_GROUPS);
-        while let Some(result) = results.next().await {
-            if let Some((pending_count, error)) = result.map_or_else(|error| Some((0, error)), |(it, _)| it) {
-                outcome.pending_container_count += pending_count;
-                outcome.failures.push(error);
+        while let Some((table, result)) = results.next().await {
+            match result {
+                Ok((Reconciliation::Complete { repeated_row_count }, _)) => {
+                    outcome.reconciled_tables.insert(table);
+                    if repeated_row_count > 0 {
+                        self.record_change();
+                        let name = survey.get_table_name(table);
+                        *estimate.repeated_deletions.entry(name).or_default() += repeated_row_count;
+                    }
+                }
+                Ok((Reconciliation::Recovering { pending_count, error }, _)) => {
+                    outcome.pending_container_count += pending_count;
+                    outcome.failures.push(error);
+                }
+                Err(error) => outcome.failures.push(error),
             }
         }
     }

@@ -134,7 +134,7 @@ impl TableLogService {
             let read_recent_ids = |state: &TableState| {
                 let known_ids = state.get_append_ids();
                 known_ids.check_capacity()?;
-                state.check_recovered()?;
+                state.check_readable()?;
                 state.check_opened(container)?;
                 let entry =
                     state.get_container(container).map_err(|it| it.with_kind(ErrorKind::Unavailable))?;

@@ -7,6 +7,7 @@ mod global_indexes;
 mod id_run;
 mod log_space;
 mod lookups;
+mod lost_deletions;
 pub(crate) mod observers;
 mod purges;
 mod recovery;
@@ -134,6 +135,7 @@ impl TableLogService {
         router.register(self, Self::set_replicas);
         router.register(self, Self::rewind_container);
         router.register(self, Self::reconcile_table);
+        router.register(self, Self::read_fenced_table);
         router.register(self, Self::find_recorded_appends);
         router.register(self, Self::salvage_container);
         router.register(self, Self::alter_table);
@@ -159,9 +161,11 @@ impl TableLogService {
             store,
             stream_loads: Default::default(),
             slow_leader_reports: Default::default(),
+            repetition_lock: Default::default(),
         });
         self.logs.write().insert(table.id, Arc::clone(&replica));
         tokio::spawn(recovery::complete_recoveries(Arc::clone(&replica)));
+        tokio::spawn(lost_deletions::remove_deletion_fences(Arc::clone(&replica)));
         tokio::spawn(recovery::confirm_earlier_restore(Arc::clone(&replica), table.clone()));
         tokio::spawn(streams::follow_load(Arc::clone(&replica)));
         tokio::spawn(replica.run_tasks());
@@ -247,7 +251,7 @@ impl TableLogService {
         }
         Ok(self.get_log(request.table)?.read_as_voter(|log, state| {
             let create_update = |version| caller.create_table_update(state.get_snapshot(), Some(version));
-            (!state.is_dropped() && state.get_recovery().is_none())
+            (!state.is_dropped() && state.is_readable())
                 .then(|| ReplicaRead { log, update: request.known_version.map(create_update) })
         }))
     }
@@ -256,7 +260,7 @@ impl TableLogService {
     pub fn read_log_at_version(&self, table: TableId, version: (Lineage, TableVersion)) -> Option<VoterLog> {
         self.get_log(table).ok()?.read_as_voter(|log, state| {
             let snapshot = state.get_snapshot();
-            let is_readable = !state.is_dropped() && state.get_recovery().is_none();
+            let is_readable = !state.is_dropped() && state.is_readable();
             (is_readable && (snapshot.lineage, snapshot.version) == version).then_some(log)
         })
     }
@@ -419,7 +423,7 @@ impl TableLogService {
         table: TableId,
         read: impl FnOnce(&TableState) -> T,
     ) -> Result<Option<T>, HandlerError> {
-        let read = |state: &TableState| state.check_recovered().map(|()| read(state));
+        let read = |state: &TableState| state.check_readable().map(|()| read(state));
         Ok(self.read_unless_dropped(table, read).await?.transpose()?)
     }
 

@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use restow_protocol::messages::directory::{DirectoryContainers, ListContainers, ReleaseContainer};
 use restow_protocol::messages::recovery::{
     ConfirmTable, ContainerStateReport, FindRecordedAppends, FollowSeal, ReadContainerState, ReadIdArchive,
-    ReconcileTable, SalvageContainer,
+    ReconcileTable, Reconciliation, SalvageContainer,
 };
 use restow_protocol::{HandlerError, Request};
 use restow_state::container::{AppendRecord, CommitId};
@@ -70,20 +70,29 @@ impl TableLogService {
 
     pub(super) async fn reconcile_table(
         self: Arc<Self>,
-        ReconcileTable { table }: ReconcileTable,
-    ) -> Result<Option<(usize, Error)>, HandlerError> {
+        ReconcileTable { table, live_nodes, lost_blocks }: ReconcileTable,
+    ) -> Result<Reconciliation, HandlerError> {
         let describe_recovery = |state: &TableState| {
-            Some((state.get_recovery()?.pending_containers.len(), state.check_recovered().err()?))
+            let pending_count = state.get_recovery()?.pending_containers.len();
+            Some(Reconciliation::Recovering { pending_count, error: state.check_recovered().err()? })
         };
         match self.read_unless_dropped(table, describe_recovery).await? {
-            Some(None) => {
-                if self.get_log(table)?.read_applied(|state| !state.get_pending_containers().is_empty()) {
-                    self.propose(table, TableCommand::ChangeStreams(StreamCommand::DiscardPending)).await?;
-                }
-                Round::start(&*self.get_replica(table)?).await?.follow_directory().await.map(|()| None)
-            }
-            recovery => Ok(recovery.flatten()),
+            None => return Ok(Reconciliation::Complete { repeated_row_count: 0 }),
+            Some(Some(recovery)) => return Ok(recovery),
+            Some(None) => {}
         }
+        let replica = self.get_replica(table)?;
+        if replica.log.read_applied(|state| !state.get_pending_containers().is_empty()) {
+            self.propose(table, TableCommand::ChangeStreams(StreamCommand::DiscardPending)).await?;
+        }
+        Round::start(&replica).await?.follow_directory().await?;
+        // As a task, a long repetition finishes although the request times out.
+        let repetition = tokio::spawn({
+            let replica = replica.clone();
+            async move { replica.repeat_deletions(&live_nodes, &lost_blocks).await }
+        });
+        repetition.await.map_err(Error::internal)??;
+        Ok(Reconciliation::Complete { repeated_row_count: replica.take_repeated_row_count().await? })
     }
 
     pub(super) async fn find_recorded_appends(

@@ -31,6 +31,8 @@ pub(super) struct SegmentedLog {
     pub store: Arc<SegmentStore>,
     pub stream_loads: super::streams::ReportedLoads,
     pub slow_leader_reports: super::slow_leader::SlowLeaderReports,
+    /// Held while lost deletions are repeated.
+    pub repetition_lock: tokio::sync::Mutex<()>,
 }
 
 impl SegmentedLog {

@@ -73,6 +73,7 @@ impl From<TableStateV2> for TableState {
             streams: Default::default(),
             source_offsets: Default::default(),
             purges: Default::default(),
+            lost_deletions: Default::default(),
             incarnation_id: None,
         }
     }
@@ -159,6 +160,7 @@ impl From<v1::TableState> for TableState {
             streams: Default::default(),
             source_offsets: Default::default(),
             purges: Default::default(),
+            lost_deletions: Default::default(),
             incarnation_id: None,
         };
         (0..state.snapshot.options.write_streams).for_each(|stream| state.require_import(stream));

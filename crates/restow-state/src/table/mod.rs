@@ -6,6 +6,7 @@ mod container_size;
 mod deletions;
 mod global_indexes;
 mod history;
+mod lost_deletions;
 mod migration;
 mod preconditions;
 mod publication;
@@ -34,6 +35,8 @@ pub use command::TableCommand;
 pub use global_indexes::MAX_PARTITION_COPY_COUNT;
 use history::PositionChange;
 pub use history::{HistoryPage, PageLoader, TableHistory};
+use lost_deletions::LostDeletions;
+pub use lost_deletions::RepetitionStep;
 use purges::PurgeSchedule;
 pub use purges::PurgeStep;
 pub use recovery::{RECOVERED_COLUMN_PREFIX, Recovery, RecoveryCommand, RecoveryStep, TableInventory};
@@ -82,6 +85,8 @@ pub struct TableState {
     source_offsets: SourceOffsets,
     #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
     purges: PurgeSchedule,
+    #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
+    lost_deletions: LostDeletions,
     /// See [`RecoveryCommand::StartIncarnation`].
     #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
     incarnation_id: Option<u64>,
@@ -107,6 +112,7 @@ impl TableState {
             streams: Streams::default(),
             source_offsets: SourceOffsets::default(),
             purges: PurgeSchedule::default(),
+            lost_deletions: LostDeletions::default(),
             incarnation_id: None,
         };
         for stream in (0..options.get_initial_stream_count()).filter(|_| !options.is_restoring) {
@@ -351,6 +357,7 @@ impl TableState {
         };
         if publication.version <= published.version && publication.manifest_hash != published.manifest_hash {
             publication.is_sealed |= published.is_sealed;
+            self.fence_withdrawn_deletions(id, publication.version);
             self.source_offsets.withdraw_container(id);
             let change = self.replace_publication(id, publication);
             self.replace_lineage(lineage);

@@ -13,7 +13,9 @@ use restow_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{ContainerFork, PositionChange, Publication, TableCommand, TableSnapshot, TableState};
+use super::{
+    ContainerFork, PositionChange, Publication, RepetitionStep, TableCommand, TableSnapshot, TableState,
+};
 use crate::container::ContainerDefinition;
 
 /// With its id, it names a column whose `ADD COLUMN` was lost.
@@ -30,20 +32,38 @@ pub struct Recovery {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RecoveryCommand {
     /// Commits together with a forced recovery of this log.
-    Start { lineage: Lineage, inventory: TableInventory },
+    Start {
+        lineage: Lineage,
+        inventory: TableInventory,
+    },
     /// Removes a container that has no surviving replica, with its rows and their append ids. `lineage` replaces the
     /// table's if it had any.
-    DiscardContainer { container: ContainerId, lineage: Lineage },
+    DiscardContainer {
+        container: ContainerId,
+        lineage: Lineage,
+    },
     /// [`TableCommand::Rewind`] for a survivor whose history may differ from the published one.
-    ReplaceHistory { container: ContainerId, fork: Box<ContainerFork>, fence_term: u64, lineage: Lineage },
+    ReplaceHistory {
+        container: ContainerId,
+        fork: Box<ContainerFork>,
+        fence_term: u64,
+        lineage: Lineage,
+    },
     /// Seals a container that has lost blocks. It expires together with the publication of the append that copies its
     /// other rows, whose id and routing key are the first `append_id` that was given for it.
-    StartSalvage { container: ContainerId, append_id: String },
+    StartSalvage {
+        container: ContainerId,
+        append_id: String,
+    },
     /// Expires a container that has lost all its blocks.
     ExpireContainer(ContainerId),
+    RepeatDeletions(RepetitionStep),
     /// Precedes every read and command of the unforced incarnation `id`, because a lost history may have used the next
     /// versions and row ids of the current lineage. It makes no table version, and a repetition has no effect.
-    StartIncarnation { id: u64, lineage: Lineage },
+    StartIncarnation {
+        id: u64,
+        lineage: Lineage,
+    },
 }
 
 /// What the directory and the nodes know of a table.
@@ -55,6 +75,9 @@ pub struct TableInventory {
     pub containers: BTreeMap<ContainerId, (ContainerDefinition, LogPosition)>,
     /// Whether a restore of the table is known to have filled every container.
     pub is_restored: bool,
+    /// Whether a node has deleted row ids of the table in memory.
+    #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
+    pub has_cached_deletions: bool,
 }
 
 /// Every step is idempotent.
@@ -172,6 +195,7 @@ impl TableState {
                 self.start_salvage(container, append_id)?
             }
             RecoveryCommand::ExpireContainer(container) => self.release_container(container),
+            RecoveryCommand::RepeatDeletions(step) => self.apply_repetition_step(step),
             RecoveryCommand::StartIncarnation { id, lineage } => {
                 if self.incarnation_id.replace(id) != Some(id) {
                     self.snapshot.branch_lineage(lineage);
@@ -208,6 +232,7 @@ impl TableState {
         let change = PositionChange { table_version: self.snapshot.version, container, position: base };
         self.history.withdraw_versions(change);
         self.history.record_rewind(change);
+        self.fence_withdrawn_deletions(container, base.version);
         self.source_offsets.withdraw_container(container);
         self.add_publication(container, publication)?;
         self.get_record_mut(container)?.published_at = Some(self.snapshot.version);
@@ -219,6 +244,9 @@ impl TableState {
     fn adopt_inventory(&mut self, lineage: Lineage, inventory: TableInventory) {
         self.replace_lineage(lineage);
         self.snapshot.version.0 += 1;
+        if inventory.has_cached_deletions {
+            self.set_deletion_fence();
+        }
         // A lost entry may have lengthened the retention, and an expiry cannot be undone.
         self.snapshot.options.retention_ms = None;
         // A container gets a successor only after the restore.

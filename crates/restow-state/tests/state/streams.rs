@@ -183,7 +183,7 @@ impl StreamModel {
             state.containers.iter().map(|it| (it.get_definition().id, (*it.get_definition(), POSITION)));
         let container_count = state.containers.len() as u32;
         let inventory =
-            TableInventory { container_count, containers: definitions.collect(), is_restored: false };
+            TableInventory { container_count, containers: definitions.collect(), ..Default::default() };
         state.table = state.old_table.clone();
         if self.omitted_rule != Some(Rule::OutdateChecksInRecovery) {
             let checked_phases = state.phases.iter_mut().filter(|it| matches!(it, Phase::Checked { .. }));
