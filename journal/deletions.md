@@ -57,9 +57,27 @@ test costs as much as the lookup once those are a minute's worth, and a cold zon
 ## Lost deletions
 
 A forced recovery can lose a change, or a corrupt block of ids. The source has the longest log, so no survivor's file has more; but every node that has scanned the table has
-the ids in memory. The client reads them from the node with the latest position before the recovery, and commits the missing ones as a change before any salvage.
-A node that has followed a lost history restarts, so its ids never name other rows. Of a lost update only the deletion can be repeated; a missing row was preferred to an
-overwritten value that returns.
+the ids in memory. A node that has followed a lost history restarts, so its ids never name other rows. Of a lost update only the deletion can be repeated; a missing row
+was preferred to an overwritten value that returns.
+
+At first the command read the ids before the recovery, and committed the missing ones after it. The table served for up to 7 s in between, so queries saw the rows, an `UPDATE`
+copied them under new ids, and an interrupted command lost the ids for good. The options were weighed, and only the last was built:
+
+| Option | Against it |
+|---|---|
+| Repeat the deletions before the rewind, in the holder's successor | A forced table log takes no append until its containers have been rewound. |
+| Keep the ids in the table log, as one more holder | Up to 125 MB in every snapshot, and a second source for backups, purges and expiries. |
+| Fence the table, and let the command bypass the fence | Uploads read the table on both sides, so the bypass reaches relays and containers. An interrupted command leaves an outage. |
+| **Fence the table, and let its log's leader repeat them** | It needs every live node to answer, as the recovery does. |
+
+- **The entry that loses a deletion sets the fence**: a rewind, a fork or a discarded container. A forced log cannot know what it has lost, so it is fenced if any node has ids of the
+  table. A table without deletions never is.
+- The fence rejects version reads and the id checks of appends. Otherwise a container whose id the directory has reused could get rows that the cached ids name.
+- The leader subtracts the intact blocks from the nodes' ids, and has the change stream's container commit the rest. It removes the fence only in the lineage that it has examined, so a further loss keeps it.
+- The repetition advances the count of changes by 2^32. A rewind sets that count back, so a stalled change from the lost history could otherwise have the next offset.
+- The earlier versions expire, because `--at-version` would show the rows.
+- A node used to evict a set of ids when a load for a newer lineage *began*. Two rewinds of other containers could thus evict the only copy, so now only a load that succeeds evicts.
+- A corrupt block of ids needs no fence until the repetition, since a scan without the ids fails. The command salvages a table only after its repetition has succeeded.
 
 ## Hazards
 

@@ -55,7 +55,25 @@ bytes, as a varint and as text. The old purge failed it for each of the four pat
 | `--where` and `--box` in a commit's description | | `EraseConstants`, before the checkpoints |
 
 Only the stored rows show which constants are their values, so this step precedes the rewrites, and an interrupted purge repeats it. Samples skip deleted rows,
-and a creation or split whose base version precedes the purge conflicts.
+and a creation or split whose sample precedes the purge conflicts. That check first used the base version, which failed `--base-version` although the command samples the current rows.
+The request now has both versions, and the command plans again. Without the check, an index that commits after the purge could hold a purged value for ever.
+
+## Rows that expire before their purge
+
+With a retention, a container can expire in the 11 to 22 hours between a deletion and its purge, and no row then shows that a constant was its value.
+
+| Option | Against it |
+|---|---|
+| Delay the expiry until the purge | It extends the retention by up to a day, and for ever with `no_merge`. |
+| Keep the container's bounds or keys for the purge | Those are the values to erase. |
+| **Record such an expiry, and then replace every constant that no remaining row has** | That purge reads the constants' columns in all blocks. It also moves the split points of rows that merely expired, and so builds their neighbors again. Neither cost was measured. |
+
+The expiry also makes a purge due, since the holder can expire too and leave no deletion to purge.
+
+## Running queries
+
+`restow purge` ends the version retention for the blocks that it replaces. Waiting for the retention would keep every young query, but takes 30 minutes, and the nodes' own purge
+already does that. Waiting only while old versions are being scanned would still fail a query that pauses, so it restores no promise, and was not built.
 
 ## Bounds that returned after a restart
 
@@ -65,6 +83,10 @@ the published version, so its first publication describes all recent appends for
 had replaced and `Collect` had yet to drop. A publication now leaves out the appends before the container's latest purge. If one of those was unpublished, the
 partitions fetch its rows from the container.
 
+A deposed leader's publication from before the rewrite can also arrive after the table log's compaction, and the log keeps even an entry that it rejects. Its leader now removes
+the bounds of a publication that can have no effect. Comparing versions alone would be wrong: a new leader of the log may be yet to apply a rewind, after which a lower version is valid, and
+without bounds it would give wrong answers. So the publisher's term must also be one that any rewind fences.
+
 ## The model
 
 `state/purges.rs` runs one purge beside a replica's move, a fill, a late append and a query of an earlier version. It has the real table log, and one flag for each
@@ -73,8 +95,7 @@ file. It finds no violation in 465 states, and finds one without each of its eig
 ## Left to do
 
 - A rebuilt covering index is in key order, until an organizer orders it again.
-- A constant stays if its row's container expires before the purge. A restore keeps the root of a tree of format 3 until a later purge of that container.
+- A restore keeps the root of a tree of format 3 until a later purge of that container.
 - A gateway's query log has the text of statements, in memory. It would need the tables of each entry, and to learn of their purges.
 - Each purge compacts the log of every container of the table, because a rejected append leaves its bounds there.
-- A deposed leader's publication from before the rewrite could arrive after the table log's compaction. The log would reject it, but keep the entry with its bounds. No test has shown this.
 - The fault harness runs purges, but does not search the files.

@@ -177,6 +177,8 @@ pub struct ChangeGlobalIndexes {
     pub request_id: u64,
     pub base_version: TableVersion,
     pub changes: Vec<GlobalIndexChange>,
+    /// The version from whose rows the new split points were chosen. No purge may have begun since.
+    pub sample_version: TableVersion,
 }
 
 impl Request for ChangeGlobalIndexes {

@@ -22,6 +22,22 @@ impl Request for StartPurge {
     }
 }
 
+/// Returns whether a container has expired with deleted rows, whose values no purge has removed from the table's constants.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FindExpiredDeletions {
+    pub table: TableId,
+}
+
+impl Request for FindExpiredDeletions {
+    const METHOD: &'static str = "table.find_expired_deletions";
+    const IS_READ_ONLY: bool = true;
+    type Response = bool;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.table, Right::Editor)
+    }
+}
+
 /// Discards this node's record of a table's queries, so that no later layout has their constants.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct DiscardWorkload {

@@ -104,7 +104,7 @@ impl PartitionContents {
     }
 
     /// Returns whether a read of a segment has failed.
-    pub fn has_reported_segment(&self) -> bool {
+    fn has_reported_segment(&self) -> bool {
         self.segments.iter().any(|segment| segment.blocks.is_corrupt.load(Ordering::Relaxed))
     }
 
@@ -308,9 +308,12 @@ impl PartitionStore {
         segments.iter().for_each(Segment::delete_file);
     }
 
-    /// Makes the next [`Self::remove_reported_segments`] read every block, for corruption that no read has reported.
-    pub fn request_full_check(&self) {
-        self.needs_full_check.store(true, Ordering::Relaxed);
+    /// Records that a scan of these contents has failed with `Corruption`. Unless a read has named the segment, the next
+    /// [`Self::remove_reported_segments`] of each store reads every block.
+    pub fn record_failed_scan(scanned: &[(&Self, &PartitionContents)]) {
+        if !scanned.iter().any(|(_, contents)| contents.has_reported_segment()) {
+            scanned.iter().for_each(|(store, _)| store.needs_full_check.store(true, Ordering::Relaxed));
+        }
     }
 
     /// Discards the segments of which a read has failed, and returns their number.

@@ -1,5 +1,7 @@
 //! `restow global-index`: creates, splits and drops global indexes by hand.
 
+use std::sync::Arc;
+
 use restow_client::{Client, GlobalIndexChange, TableSnapshot};
 use restow_types::{
     ColumnId, Error, ErrorKind, GlobalIndexDefinition, GlobalIndexId, KeyAxis, PartitionId, Result,
@@ -80,20 +82,18 @@ pub async fn run(command: Command) -> Result<()> {
 /// Returns once queries use the change.
 async fn commit_change(command: &Command, arguments: &Arguments) -> Result<Value> {
     let client = arguments.client.connect().await?;
-    let snapshot = client.get_table_snapshot(&arguments.table).await?;
-    let (change, index) = match command {
-        Command::Create { key, hash, include, .. } => {
-            let definition = create_definition(&snapshot, key, *hash, include.as_deref())?;
-            (client.plan_global_index(&snapshot.clone().into(), definition).await?, None)
-        }
-        Command::Split { partition, .. } => plan_split(&client, &snapshot, PartitionId(*partition)).await?,
-        Command::Drop { index, .. } => {
-            check_id(&snapshot, "global index", *index)?;
-            (GlobalIndexChange::Drop { index: GlobalIndexId(*index) }, Some(GlobalIndexId(*index)))
+    let mut snapshot = client.get_table_snapshot(&arguments.table).await?;
+    let (version, index) = loop {
+        let error = match submit_change(&client, &snapshot, command, arguments).await {
+            Err(error) if matches!(error.kind, ErrorKind::Conflict | ErrorKind::VersionExpired) => error,
+            result => break result?,
+        };
+        // The split points can be values of rows that a purge has begun to erase, so they are chosen again.
+        match client.refresh_table_snapshot(snapshot.id).await {
+            Ok(latest) if latest.purge != snapshot.purge => snapshot = latest,
+            _ => return Err(error),
         }
     };
-    let base_version = arguments.base_version.map_or(snapshot.version, TableVersion);
-    let version = client.change_global_indexes(snapshot.id, base_version, vec![change]).await?;
     let report_incomplete_change = |error: Error| {
         Error::outcome_unknown(format!(
             "version {version} has the change, which `restow organize` completes: {error}"
@@ -110,6 +110,31 @@ async fn commit_change(command: &Command, arguments: &Arguments) -> Result<Value
         "partition_count": current.map_or(0, |it| it.partitions.len()),
         "version": version,
     }))
+}
+
+/// Returns the version that has the change, and the existing index that it changes.
+async fn submit_change(
+    client: &Client,
+    snapshot: &Arc<TableSnapshot>,
+    command: &Command,
+    arguments: &Arguments,
+) -> Result<(TableVersion, Option<GlobalIndexId>)> {
+    let (change, index) = match command {
+        Command::Create { key, hash, include, .. } => {
+            let definition = create_definition(snapshot, key, *hash, include.as_deref())?;
+            (client.plan_global_index(&snapshot.clone().into(), definition).await?, None)
+        }
+        Command::Split { partition, .. } => plan_split(client, snapshot, PartitionId(*partition)).await?,
+        Command::Drop { index, .. } => {
+            check_id(snapshot, "global index", *index)?;
+            (GlobalIndexChange::Drop { index: GlobalIndexId(*index) }, Some(GlobalIndexId(*index)))
+        }
+    };
+    let base_version = arguments.base_version.map_or(snapshot.version, TableVersion);
+    Ok((
+        client.change_sampled_indexes(snapshot.id, base_version, snapshot.version, vec![change]).await?,
+        index,
+    ))
 }
 
 fn create_definition(

@@ -51,7 +51,20 @@ impl Client {
         base_version: TableVersion,
         changes: Vec<GlobalIndexChange>,
     ) -> Result<TableVersion> {
-        let request = ChangeGlobalIndexes { table, request_id: rand::random(), base_version, changes };
+        self.change_sampled_indexes(table, base_version, base_version, changes).await
+    }
+
+    /// Like [`Self::change_global_indexes`], for split points that were chosen from the rows of `sample_version`. A
+    /// creation or a split fails with `Conflict` if a purge has begun since that version.
+    pub async fn change_sampled_indexes(
+        &self,
+        table: TableId,
+        base_version: TableVersion,
+        sample_version: TableVersion,
+        changes: Vec<GlobalIndexChange>,
+    ) -> Result<TableVersion> {
+        let request =
+            ChangeGlobalIndexes { table, request_id: rand::random(), base_version, changes, sample_version };
         self.get_table_handle(table)?.call_leader(&request, self.get_call_deadline()).await
     }
 

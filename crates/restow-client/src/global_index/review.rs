@@ -56,8 +56,8 @@ impl IndexReviewer {
                 Ok(_) if self.planner.count_rejected_classes() > rejected_class_count => {}
                 Ok(review) if !review.has_committed && !review.is_building => return Ok(false),
                 Ok(_) => {}
-                // Another organizer has made a change, and the next review starts from it.
-                Err(error) if error.kind == ErrorKind::Conflict => {}
+                // The next review starts from the change of another organizer, or from a purge.
+                Err(error) if matches!(error.kind, ErrorKind::Conflict | ErrorKind::VersionExpired) => {}
                 Err(error) => return Err(error),
             }
             let node_count = self.client.get_pool().list_nodes().len() as u32;

@@ -91,6 +91,8 @@ impl Reviewer {
             if is_primary.load(Ordering::Relaxed)
                 && !self.options.is_dry_run
                 && let Err(error) = Box::pin(reviewer.review_indexes()).await
+                // The next review plans again, after the change of another client or a purge.
+                && error.kind != ErrorKind::Conflict
             {
                 report_failure(error.with_context("cannot organize the global indexes"));
             }

@@ -7,13 +7,14 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryFutureExt, stream};
 use restow_protocol::messages::directory::TableLocation;
-use restow_protocol::messages::purge::{ErasePurgedRows, FinishPurge, StartPurge};
+use restow_protocol::messages::purge::{ErasePurgedRows, FindExpiredDeletions, FinishPurge, StartPurge};
 use restow_protocol::{Backoff, ConnectionPool};
 use restow_rewrite::{PurgedRows, RewriteOptions, plan_purge};
 use restow_types::directory::NodeState;
 use restow_types::{ContainerId, Error, ErrorKind, Result, TableId, TableVersion};
 use serde::Serialize;
 
+use super::purged_constants::ConstantSearch;
 use crate::{Client, ReorganizationRequest, TableSnapshot, TableView};
 
 const CONCURRENT_CONTAINER_COUNT: usize = 4;
@@ -109,16 +110,23 @@ impl Client {
                     || (!snapshot.get_purged_columns().is_empty() && entry.publication.version.0 > 0);
                 (is_due && !clean_containers.contains(&entry.definition.id)).then_some(purged_rows)
             }));
-            let results = if due_containers.is_empty() {
+            let handle = self.get_table_handle(table)?;
+            let has_expired_rows = !has_clean_constants
+                && handle.call_leader(&FindExpiredDeletions { table }, self.get_call_deadline()).await?;
+            let results = if has_expired_rows || !(has_clean_constants || due_containers.is_empty()) {
+                // Only the rows themselves show which constants are their values.
+                let search = match has_expired_rows {
+                    true => ConstantSearch::AllBlocks(rows),
+                    false => ConstantSearch::PurgedBlocks(due_containers),
+                };
+                let result = self.replace_purged_constants(&snapshot, search, concurrency).await;
+                has_clean_constants = result.is_ok();
+                Vec::from_iter(result.err().map(Err))
+            } else if due_containers.is_empty() {
                 match self.finish_index_changes(&snapshot).await {
                     Ok(()) => return Ok(snapshot),
                     Err(error) => vec![Err(error)],
                 }
-            } else if !has_clean_constants {
-                // Only the rows themselves show which constants are their values.
-                let result = self.replace_purged_constants(&snapshot, &due_containers, concurrency).await;
-                has_clean_constants = result.is_ok();
-                Vec::from_iter(result.err().map(Err))
             } else {
                 let rewrites = Vec::from_iter(
                     due_containers

@@ -1,7 +1,7 @@
 //! Replaces the values of purged rows in what was learned from rows or queries: the split points of global indexes, and
 //! the predicates of layouts.
 //!
-//! A constant stays if a remaining row of the purged blocks has the same value.
+//! A constant stays if a remaining row of the searched blocks has the same value.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Bound;
@@ -13,7 +13,7 @@ use arrow::datatypes::Int64Type;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use restow_advisor::global::TableSample;
-use restow_format::get_array_value;
+use restow_format::{DeletedRows, get_array_value};
 use restow_partition::{compute_keys, compute_value_key};
 use restow_protocol::messages::purge::DiscardWorkload;
 use restow_protocol::messages::workload::SetTableLayout;
@@ -27,6 +27,14 @@ use crate::{Client, GlobalIndexChange, TableSnapshot};
 const ZONES_PER_READ: usize = 64;
 /// A node that does not answer also fails the purge's last step.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Where a purge looks for the rows that have a constant.
+pub(super) enum ConstantSearch {
+    /// In the blocks that have one of these rows.
+    PurgedBlocks(Vec<PurgedRows>),
+    /// Other deleted rows have expired, so any constant that no remaining row has can be one of their values.
+    AllBlocks(DeletedRows),
+}
 
 /// Which rows have a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,10 +95,15 @@ impl ConstantKeys {
         }
     }
 
-    /// Reads the blocks that have one of `purged_rows`.
-    fn record_container(&mut self, view: &ContainerView, purged_rows: &PurgedRows) -> Result<()> {
+    /// Reads all blocks, or else those that have one of `purged_rows`.
+    fn record_container(
+        &mut self,
+        view: &ContainerView,
+        purged_rows: &PurgedRows,
+        reads_all_blocks: bool,
+    ) -> Result<()> {
         for (block, data) in view.manifest.iter_data_blocks() {
-            if !purged_rows.overlaps_block(view, block)? {
+            if !reads_all_blocks && !purged_rows.overlaps_block(view, block)? {
                 continue;
             }
             let reader = view.open_data_block(block)?;
@@ -170,8 +183,8 @@ impl ConstantKeys {
     ) -> Result<Option<GlobalIndexChange>> {
         let mut moved_points = Vec::new();
         for (position, axis) in index.definition.axes.iter().enumerate() {
-            let Some(array) = sample.get(&axis.column) else { continue };
-            let mut sampled_keys = compute_keys(*axis, array)?;
+            let sampled_keys = sample.get(&axis.column).map(|array| compute_keys(*axis, array));
+            let mut sampled_keys = sampled_keys.transpose()?.unwrap_or_default();
             sampled_keys.sort_unstable();
             let moves = move_split_keys(
                 &index.list_split_keys(position),
@@ -229,19 +242,34 @@ fn list_numbers(sample: &TableSample) -> Result<BTreeMap<ColumnId, Vec<Value>>> 
 }
 
 impl Client {
-    /// `containers` still store their purged rows in `snapshot`. It fails with `Conflict` if it must be repeated.
+    /// It fails with `Conflict` if it must be repeated.
     pub(super) async fn replace_purged_constants(
         &self,
         snapshot: &Arc<TableSnapshot>,
-        containers: &[PurgedRows],
+        search: ConstantSearch,
         concurrency: usize,
     ) -> Result<()> {
         let table = snapshot.id;
-        let containers = Vec::from_iter(containers.iter().filter(|rows| rows.count_rows() > 0).cloned());
-        if containers.is_empty() {
-            return Ok(());
-        }
-        let keys = self.find_purged_keys(snapshot, containers, concurrency).await?;
+        let keys = match search {
+            ConstantSearch::PurgedBlocks(mut containers) => {
+                containers.retain(|rows| rows.count_rows() > 0);
+                if containers.is_empty() {
+                    return Ok(());
+                }
+                self.find_purged_keys(snapshot, containers, false, concurrency).await?
+            }
+            ConstantSearch::AllBlocks(rows) => {
+                let entries = snapshot.containers.iter().filter(|it| it.publication.get_next_offset() > 0);
+                let containers = Vec::from_iter(
+                    entries.map(|it| PurgedRows { container: it.definition.id, rows: rows.clone() }),
+                );
+                let mut keys = self.find_purged_keys(snapshot, containers, true, concurrency).await?;
+                for key_use in keys.0.values_mut().flat_map(BTreeMap::values_mut) {
+                    *key_use = (*key_use).max(KeyUse::OnlyPurgedRows);
+                }
+                keys
+            }
+        };
         let columns = keys.list_purged_columns();
         let sample = if columns.is_empty() {
             TableSample::default()
@@ -287,6 +315,7 @@ impl Client {
         &self,
         snapshot: &Arc<TableSnapshot>,
         containers: Vec<PurgedRows>,
+        reads_all_blocks: bool,
         concurrency: usize,
     ) -> Result<ConstantKeys> {
         let mut all_keys = ConstantKeys::new(snapshot);
@@ -297,7 +326,8 @@ impl Client {
             let version = snapshot.containers[rows.container.0 as usize].publication.version;
             let base = self.open_container(snapshot, rows.container, version).await?;
             let mut keys = ConstantKeys::new(snapshot);
-            let read_keys = move || keys.record_container(&base.get_view(), &rows).map(|()| keys);
+            let read_keys =
+                move || keys.record_container(&base.get_view(), &rows, reads_all_blocks).map(|()| keys);
             self.run_until_deadline(self.choose_rewrite_threads().run_job(read_keys)).await
         }));
         let mut results = stream::iter(reads).buffer_unordered(concurrency);

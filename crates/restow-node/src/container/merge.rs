@@ -12,7 +12,9 @@ use restow_rewrite::{
     BlockSink, ContainerView, MergePolicy, RewriteOptions, plan_layout_maintenance, plan_merge,
 };
 use restow_state::container::CommitId;
-use restow_types::{BlockId, ContainerVersion, Error, ErrorKind, Manifest, Result, TableLayout, TableSchema};
+use restow_types::{
+    BlockId, ContainerVersion, Error, ErrorCode, ErrorKind, Manifest, Result, TableLayout, TableSchema,
+};
 use tokio::runtime::Handle;
 
 use super::ContainerReplica;
@@ -110,6 +112,9 @@ impl Leadership {
             let result = self.run_merge_round(postponement_deadline).await;
             self.backlog.finish_round(block_count, &result);
             if let Err(error) = result {
+                if error.code == Some(ErrorCode::TableDropped) {
+                    return;
+                }
                 let is_unexpected = matches!(error.kind, ErrorKind::Corruption | ErrorKind::Internal);
                 if is_unexpected || backoff.has_reached_max_delay() {
                     tracing::error!("{}: cannot merge small blocks: {error}", self.replica.key);

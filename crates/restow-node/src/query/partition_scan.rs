@@ -137,13 +137,10 @@ impl QueryService {
             Ok(Some(rows)) => rows,
             Ok(None) => return Ok((PartitionOutcome::TooLarge, Bytes::new())),
             Err(error) if error.kind == ErrorKind::Corruption => {
-                let has_failed_read = copies.iter().any(|(_, contents)| contents.has_reported_segment());
-                for (copy, _) in &copies {
-                    if !has_failed_read {
-                        copy.store.request_full_check();
-                    }
-                    follower.report_corruption(copy);
-                }
+                let scanned =
+                    Vec::from_iter(copies.iter().map(|(copy, contents)| (&copy.store, &**contents)));
+                restow_partition::PartitionStore::record_failed_scan(&scanned);
+                copies.iter().for_each(|(copy, _)| follower.report_corruption(copy));
                 return Err(error.with_kind(ErrorKind::Unavailable));
             }
             Err(error) => return Err(error),

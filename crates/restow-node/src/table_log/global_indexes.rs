@@ -92,8 +92,8 @@ impl TableLogService {
         self: Arc<Self>,
         request: ChangeGlobalIndexes,
     ) -> Result<TableVersion, HandlerError> {
-        let ChangeGlobalIndexes { table, request_id, base_version, changes } = request;
-        let command = TableCommand::ChangeGlobalIndexes { request_id, base_version, changes };
+        let ChangeGlobalIndexes { table, request_id, base_version, changes, sample_version } = request;
+        let command = TableCommand::ChangeGlobalIndexes { request_id, base_version, changes, sample_version };
         self.propose_if_current(table, base_version, command).await
     }
 

@@ -119,6 +119,7 @@ impl TableLogService {
         router.register(self, Self::update_change_turn);
         router.register(self, Self::read_append_route);
         router.register(self, Self::start_purge);
+        router.register(self, Self::find_expired_deletions);
         router.register(self, Self::finish_purge);
         router.register(self, Self::report_stream_load);
         router.register(self, Self::change_streams);
@@ -283,7 +284,12 @@ impl TableLogService {
     }
 
     async fn publish(self: Arc<Self>, request: Publish) -> Result<PublishResponse, HandlerError> {
-        let Publish { table, container, publication, base_hash, position, appends } = request;
+        let Publish { table, container, mut publication, base_hash, position, appends } = request;
+        if let Ok(log) = self.get_log(table) {
+            log.read_applied(|state| {
+                state.remove_obsolete_bounds(container, &mut publication, position.term)
+            });
+        }
         let Publication { version, manifest_hash, is_sealed, .. } = publication;
         let row_count = publication.statistics.row_count;
         let find_rejection = |state: &TableState| {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use restow_protocol::HandlerError;
-use restow_protocol::messages::purge::{FinishPurge, StartPurge};
+use restow_protocol::messages::purge::{FindExpiredDeletions, FinishPurge, StartPurge};
 use restow_state::table::{PurgeStep, TableCommand, TableState};
 use restow_types::{Result, TableId};
 
@@ -39,6 +39,13 @@ pub(super) async fn schedule_purges(node: &Node, log: &TableLog) -> Result<()> {
 impl TableLogService {
     pub(super) async fn start_purge(self: Arc<Self>, request: StartPurge) -> Result<(), HandlerError> {
         self.propose(request.table, TableCommand::Purge(PurgeStep::Start)).await.map(drop)
+    }
+
+    pub(super) async fn find_expired_deletions(
+        self: Arc<Self>,
+        FindExpiredDeletions { table }: FindExpiredDeletions,
+    ) -> Result<bool, HandlerError> {
+        Ok(self.read_version(table, TableState::has_expired_deleted_rows).await?.unwrap_or_default())
     }
 
     pub(super) async fn finish_purge(self: Arc<Self>, request: FinishPurge) -> Result<(), HandlerError> {

@@ -128,9 +128,11 @@ fn a_repair_discards_the_segment_that_a_read_has_failed_on_without_reading_the_o
     let Segment { row_ids, blocks } = store.get_contents().get_segments()[1].clone();
     let block = blocks.open_block(&blocks.manifest.blocks[0]).unwrap();
     RowExtractor::read_cell(&store.layout, &store.cell, &block, &row_ids).unwrap_err();
+    PartitionStore::record_failed_scan(&[(&store, &store.get_contents())]);
     assert_eq!(store.remove_reported_segments(), 1);
     assert!(!store.get_contents().get_coverage().overlaps_set(&row_ids));
     assert_eq!(store.remove_reported_segments(), 0);
-    store.request_full_check();
+    // No read has named a segment in this scan.
+    PartitionStore::record_failed_scan(&[(&store, &store.get_contents())]);
     assert_eq!(store.remove_reported_segments(), 2);
 }

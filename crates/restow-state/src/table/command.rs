@@ -94,6 +94,9 @@ pub enum TableCommand {
         request_id: u64,
         base_version: TableVersion,
         changes: Vec<GlobalIndexChange>,
+        /// The version from whose rows the new split points were chosen.
+        #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
+        sample_version: TableVersion,
     },
     /// Seals an open container at its published version, without its replicas, and adds its successor.
     SealEarly {

@@ -36,6 +36,7 @@ impl TableState {
         request_id: u64,
         base_version: TableVersion,
         changes: Vec<GlobalIndexChange>,
+        sample_version: TableVersion,
     ) -> Result<TableVersion> {
         let snapshot = &mut self.snapshot;
         let mut records = snapshot.global_indexes.recent_requests.iter();
@@ -53,9 +54,10 @@ impl TableState {
         let has_sampled_keys = |change: &GlobalIndexChange| {
             matches!(change, GlobalIndexChange::Create { .. } | GlobalIndexChange::Split { .. })
         };
-        if snapshot.is_purged_since(base_version) && changes.iter().any(has_sampled_keys) {
+        if snapshot.is_purged_since(sample_version) && changes.iter().any(has_sampled_keys) {
             return Err(Error::conflict(format!(
-                "a purge has begun since base version {base_version}, so a new split point can be a purged value"
+                "a purge has begun since version {sample_version}, so a new split point can be a purged value; plan \
+                 the change again"
             )));
         }
         let version = TableVersion(snapshot.version.0 + 1);

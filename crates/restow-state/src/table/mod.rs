@@ -204,8 +204,8 @@ impl TableState {
                 (self.snapshot.layout, self.snapshot.layout_version) =
                     (Arc::new(layout), self.snapshot.version);
             }
-            TableCommand::ChangeGlobalIndexes { request_id, base_version, changes } => {
-                return self.change_global_indexes(request_id, base_version, changes);
+            TableCommand::ChangeGlobalIndexes { request_id, base_version, changes, sample_version } => {
+                return self.change_global_indexes(request_id, base_version, changes, sample_version);
             }
             TableCommand::InvalidateName => {
                 self.snapshot.version.0 += 1;

@@ -5,7 +5,7 @@
 use restow_types::{ContainerId, TableVersion};
 use serde::{Deserialize, Serialize};
 
-use super::{Publication, Purge, TableState};
+use super::{ContainerEntry, DeletionPosition, Publication, Purge, TableState};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum PurgeStep {
@@ -24,6 +24,10 @@ pub(super) struct PurgeSchedule {
     /// With the first value of the clock after it was planned.
     pub plan: Option<(Purge, Option<u64>)>,
     finished_version: TableVersion,
+    /// At or before that of the purge with `finished_version`.
+    finished_position: DeletionPosition,
+    /// The latest version in which a container has expired with deleted rows that no purge may have read.
+    unpurged_expiry_version: TableVersion,
 }
 
 impl TableState {
@@ -38,8 +42,11 @@ impl TableState {
             }
             PurgeStep::Start => self.start_purge(self.describe_next_purge()),
             PurgeStep::Finish(version) => {
-                let version = version.min(self.snapshot.purge.map_or(TableVersion(0), |purge| purge.version));
-                self.purges.finished_version = self.purges.finished_version.max(version);
+                let latest = self.snapshot.purge.unwrap_or_default();
+                self.purges.finished_version = self.purges.finished_version.max(version.min(latest.version));
+                if version >= latest.version {
+                    self.purges.finished_position = latest.position;
+                }
             }
             PurgeStep::Plan | PurgeStep::StartPlanned { .. } => {}
         }
@@ -68,6 +75,43 @@ impl TableState {
             && self.snapshot.is_purged_since(self.purges.finished_version)
     }
 
+    /// Returns whether a split point or a layout can have the value of a deleted row that no container has any more.
+    pub fn has_expired_deleted_rows(&self) -> bool {
+        self.purges.unpurged_expiry_version > self.purges.finished_version
+    }
+
+    /// Precedes the removal of `container`, in the version that lacks it.
+    pub(super) fn record_unpurged_expiry(&mut self, container: ContainerId) {
+        let deletes_its_rows = |holder: &ContainerEntry| {
+            let mut summaries = holder.publication.deletions.iter();
+            holder.get_deletion_position() > Some(self.purges.finished_position)
+                && summaries.any(|it| it.targets.contains_row(container.get_first_row_id() as u64))
+        };
+        if self.get_change_count().is_some()
+            && self.snapshot.iter_deletion_holders().any(|it| deletes_its_rows(it))
+        {
+            self.purges.unpurged_expiry_version = self.snapshot.version;
+        }
+    }
+
+    /// Removes the bounds from a late `publication` of the leader of `term` if it can have no effect, since they can be values of purged rows,
+    /// and the log keeps even a rejected entry.
+    pub fn remove_obsolete_bounds(&self, container: ContainerId, publication: &mut Publication, term: u64) {
+        let is_obsolete = match self.snapshot.get_container(container) {
+            Some(entry) => {
+                // Only a rewind could make it acceptable again, and that fences `term`.
+                self.get_witness_record(container).is_ok_and(|record| term <= record.published.term)
+                    && (publication.version < entry.publication.version
+                        || entry.is_sealed_against(publication.is_sealed, publication.statistics.row_count))
+            }
+            None => self.retention.expired_entries.contains_key(&container),
+        };
+        if is_obsolete && self.snapshot.purge.is_some() {
+            publication.statistics.columns = Default::default();
+            publication.appended_rows = None;
+        }
+    }
+
     /// A forced recovery of this log can have lost the start of a purge that a container has had.
     pub(super) fn recover_purge(&mut self, container: ContainerId, publication: &Publication) {
         let published =
@@ -79,12 +123,13 @@ impl TableState {
         }
     }
 
-    /// Returns `None` unless a row has been deleted, or a column dropped, since the latest purge.
+    /// Returns `None` unless a row has been deleted, or a column dropped, or a deleted row has expired, since the latest purge.
     fn describe_next_purge(&self) -> Option<Purge> {
         let latest = self.snapshot.purge.unwrap_or_default();
         let position = self.snapshot.get_deletion_view().map(|view| view.position).unwrap_or_default();
         let column_count = self.snapshot.schema.dropped_columns.len();
-        (position > latest.position || column_count > latest.column_count).then_some(Purge {
+        let has_expiry = self.purges.unpurged_expiry_version > latest.version;
+        (position > latest.position || column_count > latest.column_count || has_expiry).then_some(Purge {
             version: self.snapshot.version,
             position: position.max(latest.position),
             column_count,

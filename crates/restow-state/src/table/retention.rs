@@ -134,6 +134,7 @@ impl TableState {
     pub(super) fn expire_container(&mut self, container: ContainerId) {
         self.change_container(container, |_| {});
         self.snapshot.expiry_version = self.snapshot.version;
+        self.record_unpurged_expiry(container);
         self.append_ids.pending_imports.remove(&container);
         self.salvages.remove(&container);
         if let Some(entry) = self.snapshot.containers.remove(container) {

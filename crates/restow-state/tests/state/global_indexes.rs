@@ -112,8 +112,12 @@ fn a_change_commits_exactly_when_its_partitions_are_unchanged_and_cells_always_t
             };
             let is_valid = is_applicable(&change, &touched);
             let base_version = base.version;
-            let command =
-                TableCommand::ChangeGlobalIndexes { request_id, base_version, changes: vec![change] };
+            let command = TableCommand::ChangeGlobalIndexes {
+                request_id,
+                base_version,
+                changes: vec![change],
+                sample_version: base_version,
+            };
             let result = table.apply(command.clone());
             assert_eq!(result.is_ok(), is_unchanged && is_valid, "seed {seed}: {command:?} gave {result:?}");
             match &result {

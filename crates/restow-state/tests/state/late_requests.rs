@@ -70,7 +70,15 @@ fn change_of_global_indexes_conflicts_with_a_rename_unless_it_has_committed() {
         |base_version, command| TableCommand::IfCurrent { base_version, command: Box::new(command) };
     let change_indexes = |request_id, base_version, change| {
         let changes = vec![change];
-        guard_command(base_version, TableCommand::ChangeGlobalIndexes { request_id, base_version, changes })
+        guard_command(
+            base_version,
+            TableCommand::ChangeGlobalIndexes {
+                request_id,
+                base_version,
+                changes,
+                sample_version: base_version,
+            },
+        )
     };
     let axes = vec![KeyAxis { column: ColumnId(1), is_hashed: true }];
     let definition = GlobalIndexDefinition { axes, columns: vec![ColumnId(1)], order: None };

@@ -8,6 +8,7 @@ mod fixtures;
 mod global_indexes;
 mod late_requests;
 mod limits;
+mod lost_deletions;
 mod model;
 mod planner;
 mod purges;

@@ -24,7 +24,7 @@ use restow_types::{
 };
 
 use super::run_sql;
-use crate::support::{start_cluster, start_cluster_with, wait_until};
+use crate::support::{run_restow_json, start_cluster, start_cluster_with, wait_until};
 use crate::values::{TABLE, append_batches, create_table, get_schema};
 
 #[tokio::test]
@@ -221,7 +221,7 @@ async fn a_purge_replaces_the_purged_constants_of_an_order_and_of_the_layout() {
     // Another row keeps the value 30.
     run_sql(&cluster, &format!("DELETE FROM events WHERE value IN (10, 30, {split_key})"), &[]).await;
     run_sql(&cluster, "INSERT INTO events VALUES (30)", &[]).await;
-    crate::support::run_restow_json(&cluster, &["merge", TABLE]).await;
+    run_restow_json(&cluster, &["merge", TABLE]).await;
     client.purge_table(TABLE, &Default::default()).await.unwrap();
     let after = client.get_table_snapshot(TABLE).await.unwrap();
     let index = &after.global_indexes.indexes[0];
@@ -238,4 +238,63 @@ async fn a_purge_replaces_the_purged_constants_of_an_order_and_of_the_layout() {
     };
     let error = client.change_global_indexes(before.id, before.version, vec![split]).await.unwrap_err();
     assert!(error.kind == ErrorKind::Conflict && error.message.contains("purge"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_purge_replaces_a_split_point_whose_deleted_row_has_expired() {
+    let cluster = start_cluster_with(ClusterOptions { no_merge: true, ..ClusterOptions::default() }).await;
+    let client = cluster.create_client();
+    create_table(&client, 60).await;
+    append_batches(&client, 0..100).await;
+    let base_version = client.get_table_snapshot(TABLE).await.unwrap().version.to_string();
+    run_restow_json(&cluster, &["global-index", "create", TABLE, "--key", "value"]).await;
+    let list_split_keys =
+        async || client.get_table_snapshot(TABLE).await.unwrap().global_indexes.indexes[0].list_split_keys(0);
+    let [split_key @ ..60] = list_split_keys().await[..] else { panic!("expected one split key below 60") };
+    run_sql(&cluster, &format!("DELETE FROM events WHERE value = {split_key}"), &[]).await;
+    run_sql(&cluster, "ALTER TABLE events SET (retention = '1s')", &[]).await;
+    let count_rows = async || run_sql(&cluster, "SELECT count(*) FROM events WHERE value < 70", &[]).await;
+    wait_until("the sealed container expires", async || count_rows().await == "10").await;
+
+    client.purge_table(TABLE, &Default::default()).await.unwrap();
+    assert_eq!(list_split_keys().await, [60]);
+    assert_eq!(count_rows().await, "10");
+    // The constant of a remaining row stays.
+    client.purge_table(TABLE, &Default::default()).await.unwrap();
+    assert_eq!(list_split_keys().await, [60]);
+    // The command samples the current rows, so its base version may precede the purge.
+    let options = ["--key", "value", "--hash", "--base-version", &base_version];
+    run_restow_json(&cluster, &[&["global-index", "create", TABLE], &options[..]].concat()).await;
+}
+
+/// Purges begin back to back, so most runs have one between the command's read of the table and its commit.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_creation_of_an_index_is_planned_again_after_each_purge() {
+    let cluster = start_cluster_with(ClusterOptions { no_merge: true, ..ClusterOptions::default() }).await;
+    let client = cluster.create_client();
+    let table = create_table(&client, 1000).await;
+    append_batches(&client, 0..100).await;
+    let start_purges = async {
+        for value in 0..30 {
+            client
+                .sql(&format!("DELETE FROM events WHERE value = {value}"), &SqlOptions::default())
+                .await
+                .unwrap();
+            let request = StartPurge { table };
+            let call = client.get_pool().call_leader(
+                GroupId::Table(table),
+                &[],
+                &request,
+                client.get_call_deadline(),
+            );
+            call.await.unwrap();
+        }
+    };
+    let arguments = ["global-index", "create", TABLE, "--key", "value"];
+    let (report, ()) = tokio::join!(run_restow_json(&cluster, &arguments), start_purges);
+    assert_eq!(report["partition_count"], 2);
+    assert_eq!(
+        run_sql(&cluster, "SELECT count(*) FROM events WHERE value BETWEEN 20 AND 39", &[]).await,
+        "10"
+    );
 }

@@ -1,9 +1,12 @@
 //! A forced recovery repeats the lost deletions that a node has in memory, and reports the others.
 
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use restow_client::SqlOptions;
 use restow_format::{RowIdBitmap, encode_deletion_blocks};
 use restow_protocol::messages::recovery::{RecoverCluster, RecoveryScope};
+use restow_types::{ErrorKind, Result, TableVersion};
 use serde_json::{Value, json};
 
 use super::forced_recovery::wait_for_replicas;
@@ -73,8 +76,12 @@ async fn a_corrupt_deletion_block_that_no_node_has_in_memory_is_given_up() {
 }
 
 /// Returns the index of the lost node. The surviving replica lacks the deletion of the values from 20 to 29.
-async fn start_with_lost_deletion() -> (ProcessCluster, usize) {
-    let options = ClusterOptions { node_count: 5, no_merge: true, ..ClusterOptions::default() };
+///
+/// With `loses_logs`, most disks of the table's log and of the directory are lost too.
+async fn start_with_lost_deletion(loses_logs: bool) -> (ProcessCluster, usize) {
+    let voter_timeout_seconds = LONG_VOTER_TIMEOUT.filter(|_| loses_logs);
+    let options =
+        ClusterOptions { node_count: 5, no_merge: true, voter_timeout_seconds, ..ClusterOptions::default() };
     let mut cluster = start_cluster_with(options).await;
     let client = cluster.create_client();
     create_table(&client, 60).await;
@@ -103,15 +110,24 @@ async fn start_with_lost_deletion() -> (ProcessCluster, usize) {
     .await;
     cluster.kill_node(first);
     cluster.wipe_node(second).unwrap();
+    if loses_logs {
+        let is_unused = |node: &NodeId| *node != other_node && !replicas.contains(node);
+        let index = cluster.get_nodes().iter().position(|node| is_unused(&node.id)).unwrap();
+        cluster.wipe_node(index).unwrap();
+        cluster.spawn_node(index).unwrap();
+    }
     cluster.spawn_node(survivor).unwrap();
     cluster.spawn_node(second).unwrap();
 
     let recover = ["cluster", "recover", "--lost", &cluster.get_nodes()[first].name];
-    wait_until("only the container needs force", async || {
+    wait_until("the expected groups need force", async || {
         let output = run_restow(&cluster, &[&recover[..], &["--json"]].concat()).await;
         output.status.success() && {
             let groups = &parse_json(&output)["groups"];
-            groups.as_array().unwrap().len() == 1 && groups[0]["loses_deletions"] == true
+            match loses_logs {
+                true => groups.as_array().unwrap().len() > 2,
+                false => groups.as_array().unwrap().len() == 1 && groups[0]["loses_deletions"] == true,
+            }
         }
     })
     .await;
@@ -120,7 +136,7 @@ async fn start_with_lost_deletion() -> (ProcessCluster, usize) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_change_that_a_lagging_survivor_lacks_is_repeated_from_the_memory_of_another_node() {
-    let (cluster, lost_index) = start_with_lost_deletion().await;
+    let (cluster, lost_index) = start_with_lost_deletion(false).await;
     let recover =
         ["cluster", "recover", "--lost", &cluster.get_nodes()[lost_index].name, "--accept-data-loss"];
     let report = run_restow_json(&cluster, &recover).await;
@@ -128,18 +144,92 @@ async fn a_change_that_a_lagging_survivor_lacks_is_repeated_from_the_memory_of_a
     assert_values(&cluster, 0..20).await;
 }
 
-/// The client repeats the deletions after the nodes' part, which alone runs here, as after an interrupted command.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "deleted rows have returned")]
-async fn a_lost_deletion_is_repeated_before_its_table_serves_again() {
-    let (cluster, lost_index) = start_with_lost_deletion().await;
+/// Only the nodes' part runs here, as after an interrupted command. Queries and an update wait for the table meanwhile.
+async fn check_fenced_recovery(loses_logs: bool) {
+    let (cluster, lost_index) = start_with_lost_deletion(loses_logs).await;
     let mut live_nodes: Vec<_> = cluster.get_nodes().iter().map(|node| node.id).collect();
     let lost_nodes = vec![live_nodes.remove(lost_index)];
     let coordinator = live_nodes[0];
     let request = RecoverCluster { scope: RecoveryScope::Cluster, live_nodes, lost_nodes };
-    cluster.create_client().get_pool().call(coordinator, &request).await.unwrap();
+    let client = cluster.create_client();
+    let is_recovered = AtomicBool::new(false);
+    let recover = async {
+        client.get_pool().call(coordinator, &request).await.unwrap();
+        is_recovered.store(true, Ordering::Relaxed);
+    };
+    let repeat_statement = async |statement: String| {
+        while !is_recovered.load(Ordering::Relaxed) {
+            // A statement that has read a withdrawn version retries until its timeout.
+            let row_count =
+                count_result_rows(&client.with_timeout(Duration::from_secs(2)), &statement, None).await;
+            assert!(
+                statement.starts_with("UPDATE") || row_count.unwrap_or(0) == 0,
+                "deleted rows have returned"
+            );
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
     let query = format!("SELECT value FROM {TABLE} WHERE value >= 20");
-    let mut result = cluster.create_client().sql(&query, &Default::default()).await.unwrap();
-    let row_count: usize = result.collect_batches().await.unwrap().iter().map(|batch| batch.num_rows()).sum();
+    let update = format!("UPDATE {TABLE} SET value = value WHERE value >= 20");
+    tokio::join!(recover, repeat_statement(query.clone()), repeat_statement(update));
+    let row_count = count_result_rows(&cluster.create_client(), &query, None).await.unwrap();
     assert_eq!(row_count, 0, "deleted rows have returned");
+    assert_values(&cluster, 0..20).await;
+    let last_fenced_version =
+        TableVersion(client.get_table_snapshot(TABLE).await.unwrap().expiry_version.0 - 1);
+    let error = count_result_rows(&client, &query, Some(last_fenced_version)).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::VersionExpired, "{error}");
+
+    delete_values(&cluster, "value >= 15").await;
+    assert_values(&cluster, 0..15).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_deletion_is_repeated_before_its_table_serves_again() {
+    check_fenced_recovery(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_deletion_is_repeated_before_a_forced_table_log_serves_again() {
+    check_fenced_recovery(true).await;
+}
+
+/// A recovery of only the logs asks for no repetition, like one whose coordinator has died.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leader_of_a_forced_table_log_removes_its_fence() {
+    let voter_timeout_seconds = LONG_VOTER_TIMEOUT;
+    let options =
+        ClusterOptions { node_count: 5, no_merge: true, voter_timeout_seconds, ..ClusterOptions::default() };
+    let mut cluster = start_cluster_with(options).await;
+    let client = cluster.create_client();
+    create_table(&client, 60).await;
+    append_batches(&client, 0..30).await;
+    let replicas = client.get_table_snapshot(TABLE).await.unwrap().containers[0].replicas.clone();
+    for node in &replicas {
+        wait_for_replicas(&cluster, &client, node.0 as usize - 1).await;
+    }
+    delete_values(&cluster, "value >= 20").await;
+    // One of the other two replicas then reads the deletion.
+    cluster.kill_node(replicas[0].0 as usize - 1);
+    assert_values(&cluster, 0..20).await;
+    let lost_nodes = Vec::from_iter((1..=5).map(NodeId).filter(|node| !replicas[1..].contains(node)));
+    lost_nodes.iter().for_each(|node| cluster.kill_node(node.0 as usize - 1));
+
+    let report = client.recover_cluster(&lost_nodes, RecoveryScope::Logs).await.unwrap();
+    assert!(report.failures.is_empty() && report.groups.len() >= 2, "{report:?}");
+    let query = format!("SELECT value FROM {TABLE}");
+    wait_until("the table serves", async || {
+        count_result_rows(&cluster.create_client(), &query, None).await.is_ok()
+    })
+    .await;
+    assert_values(&cluster, 0..20).await;
+}
+
+async fn count_result_rows(
+    client: &Client,
+    statement: &str,
+    at_version: Option<TableVersion>,
+) -> Result<usize> {
+    let mut result = client.sql(statement, &SqlOptions { at_version, ..SqlOptions::default() }).await?;
+    Ok(result.collect_batches().await?.iter().map(|batch| batch.num_rows()).sum())
 }

@@ -160,7 +160,8 @@ async fn check_every_request(callers: &[(Level, Client)]) {
     let append: container::OpenUpload = create_zeroed_request();
     assert!(matches!(append.purpose, container::UploadPurpose::Append { .. }));
     check_request(callers, Level::Table(Appender), &append).await;
-    check_requests!(Level::Table(Right::Editor); change::ClaimChangeTurn, change::UpdateChangeTurn, purge::StartPurge, purge::ErasePurgedRows);
+    check_requests!(Level::Table(Right::Editor); change::ClaimChangeTurn, change::UpdateChangeTurn, purge::StartPurge, purge::ErasePurgedRows,
+        purge::FindExpiredDeletions);
     check_requests!(Level::Node; purge::FinishPurge);
     let source = Some(restow_client::SourceRange::for_change(0));
     let purpose = container::UploadPurpose::Append(container::AppendPurpose { source, ..Default::default() });
@@ -178,7 +179,8 @@ async fn check_every_request(callers: &[(Level, Client)]) {
     check_requests!(Level::Monitor; node::GetMetrics);
     check_requests!(Level::Node; table::ReportSlowLeader, recovery::ReadInventory, recovery::ListPlacements, recovery::MarkNodesLost,
         recovery::ConfirmTable, recovery::ReconcileTable, recovery::ReadContainerState, recovery::ReadIdArchive,
-        recovery::FetchCorruptBlock, recovery::AbandonFile,
+        recovery::FetchCorruptBlock, recovery::AbandonFile, recovery::ReadFencedTable, recovery::RepeatDeletions,
+        recovery::ListCachedDeletions, recovery::ReadCachedDeletions,
         recovery::FindRecordedAppends, recovery::FindForkBase, recovery::FindLostBlocks, recovery::FollowSeal);
     check_requests!(Level::Node;
         streams::ReportStreamLoad, streams::DrainAppends, table::Batch<table::FindAppends>, table::Batch<table::Publish>,
