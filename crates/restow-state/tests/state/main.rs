@@ -2,6 +2,7 @@ mod aging;
 mod archives;
 mod changes;
 mod container;
+mod deletion_fence;
 mod directory;
 mod early_seals;
 mod fixtures;
