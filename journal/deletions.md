@@ -138,3 +138,5 @@ A scan then cost 0.48 ms against 0.34 before, but the table had also grown by 25
 
 Three runs of `bench/measure_changes.py` on 12 cores of their own. Deleting 1,000 rows took 1.2 to 1.4 times a lookup plus an append, and updating them 1.9 to 2.2 times.
 Deleting a tenth took 1.2 to 1.4 times its scan. A merge of 10,000 rows took 15 to 26 ms. A lookup's node CPU time rose from 0.34 to 0.37 ms to 0.43 to 0.46 with 1% of the rows deleted.
+
+An update has not been timed at a billion rows, because `restow-bench scale` sends only deletions. There a deletion took 88 ms, against 22 ms for a lookup and 58 ms for an append.

@@ -75,17 +75,22 @@ async fn a_corrupt_deletion_block_that_no_node_has_in_memory_is_given_up() {
     check_corrupt_deletion_block(false).await;
 }
 
+/// The table has the values `0..30`, in one open container.
+async fn start_five_nodes(voter_timeout_seconds: Option<u64>) -> (ProcessCluster, Client) {
+    let options =
+        ClusterOptions { node_count: 5, no_merge: true, voter_timeout_seconds, ..ClusterOptions::default() };
+    let cluster = start_cluster_with(options).await;
+    let client = cluster.create_client();
+    create_table(&client, 60).await;
+    append_batches(&client, 0..30).await;
+    (cluster, client)
+}
+
 /// Returns the index of the lost node. The surviving replica lacks the deletion of the values from 20 to 29.
 ///
 /// With `loses_logs`, most disks of the table's log and of the directory are lost too.
 async fn start_with_lost_deletion(loses_logs: bool) -> (ProcessCluster, usize) {
-    let voter_timeout_seconds = LONG_VOTER_TIMEOUT.filter(|_| loses_logs);
-    let options =
-        ClusterOptions { node_count: 5, no_merge: true, voter_timeout_seconds, ..ClusterOptions::default() };
-    let mut cluster = start_cluster_with(options).await;
-    let client = cluster.create_client();
-    create_table(&client, 60).await;
-    append_batches(&client, 0..30).await;
+    let (mut cluster, client) = start_five_nodes(LONG_VOTER_TIMEOUT.filter(|_| loses_logs)).await;
     // Its partitions make the other nodes read the deletions.
     run_restow_json(&cluster, &["global-index", "create", TABLE, "--key", "value", "--hash"]).await;
     let snapshot = client.get_table_snapshot(TABLE).await.unwrap();
@@ -159,7 +164,7 @@ async fn check_fenced_recovery(loses_logs: bool) {
     };
     let repeat_statement = async |statement: String| {
         while !is_recovered.load(Ordering::Relaxed) {
-            // A statement that has read a withdrawn version retries until its timeout.
+            // A statement that began before the recovery can last until its timeout.
             let row_count =
                 count_result_rows(&client.with_timeout(Duration::from_secs(2)), &statement, None).await;
             assert!(
@@ -197,13 +202,7 @@ async fn a_lost_deletion_is_repeated_before_a_forced_table_log_serves_again() {
 /// A recovery of only the logs asks for no repetition, like one whose coordinator has died.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_leader_of_a_forced_table_log_removes_its_fence() {
-    let voter_timeout_seconds = LONG_VOTER_TIMEOUT;
-    let options =
-        ClusterOptions { node_count: 5, no_merge: true, voter_timeout_seconds, ..ClusterOptions::default() };
-    let mut cluster = start_cluster_with(options).await;
-    let client = cluster.create_client();
-    create_table(&client, 60).await;
-    append_batches(&client, 0..30).await;
+    let (mut cluster, client) = start_five_nodes(LONG_VOTER_TIMEOUT).await;
     let replicas = client.get_table_snapshot(TABLE).await.unwrap().containers[0].replicas.clone();
     for node in &replicas {
         wait_for_replicas(&cluster, &client, node.0 as usize - 1).await;
