@@ -131,6 +131,8 @@ A scan then cost 0.48 ms against 0.34 before, but the table had also grown by 25
 - Test ids with vector gathers. A cached mask would avoid the test for a table that has no further changes, and would restore the statistics and both caches, which any deletion in a
   block's range of ids turns off.
 - An update sends its rows, its deletions and its commit in separate calls, where an append needs one.
+- A node keeps the ids of an earlier lineage for an hour or more. If a forced directory and log have both forgotten a container and reused its id, a second forced recovery in that time could
+  apply those ids to the new rows. This comes from reading the code; no test has shown it.
 - Each node caches a table's whole set, and fetches it again after each expiry. Fetching by target container would bound both.
 - Changes do not use exchanges. They could: the client now sends the deleted rows to a task whose node cannot fetch them because their container has expired.
 
