@@ -433,10 +433,17 @@ pub struct ListCachedDeletions {
     pub table: TableId,
 }
 
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CachedDeletions {
+    pub views: Vec<DeletionView>,
+    /// Above the id of every container that has a deleted row in `views`.
+    pub container_count: u32,
+}
+
 impl Request for ListCachedDeletions {
     const METHOD: &'static str = "recovery.list_cached_deletions";
     const IS_READ_ONLY: bool = true;
-    type Response = Vec<DeletionView>;
+    type Response = CachedDeletions;
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Node

@@ -11,9 +11,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use restow_format::{DeletedRows, RowIdBitmap, decode_deletion_block};
 use restow_types::table::{ContainerEntry, DeletionPosition, DeletionView, TableSnapshot};
-use restow_types::{ContainerVersion, Error, ErrorCode, ErrorKind, Lineage, Result, TableId, TableVersion};
+use restow_types::{
+    ContainerVersion, Error, ErrorCode, ErrorKind, Lineage, MAX_CONTAINER_ROWS, Result, TableId, TableVersion,
+};
 
 use crate::RemoteBlockStore;
+use crate::messages::recovery::CachedDeletions;
 
 /// Each keeps the pages that later changes have replaced.
 const CACHED_VERSION_COUNT: usize = 16;
@@ -78,6 +81,15 @@ fn get_generation_key(table: TableId, view: DeletionView) -> (TableId, Lineage, 
     (table, view.lineage, view.expiry_version)
 }
 
+/// Returns a number above the id of every container that has one of `rows`.
+fn count_container_ids(rows: &DeletedRows) -> u32 {
+    let mut count = 0;
+    while let Some(row_id) = rows.iter_rows(count * MAX_CONTAINER_ROWS..1 << 63).next() {
+        count = row_id / MAX_CONTAINER_ROWS + 1;
+    }
+    count as u32
+}
+
 /// Moves the first element that passes `is_match` to the front.
 fn promote_element<T>(elements: &mut VecDeque<T>, is_match: impl Fn(&T) -> bool) -> Option<&mut T> {
     let element = elements.remove(elements.iter().position(is_match)?)?;
@@ -95,13 +107,20 @@ impl DeletionCache {
     }
 
     /// Returns the latest cached version of each generation of `table`.
-    pub fn list_views(&self, table: TableId) -> Vec<DeletionView> {
+    pub fn describe_table(&self, table: TableId) -> CachedDeletions {
         let describe_generation = |generation: &Generation| {
             let (_, lineage, expiry_version) = generation.key;
-            let position = generation.versions.iter().map(|(position, _)| *position).max()?;
-            Some(DeletionView { lineage, expiry_version, position })
+            let (position, rows) = generation.versions.iter().max_by_key(|(position, _)| *position)?.clone();
+            Some((DeletionView { lineage, expiry_version, position }, rows))
         };
-        self.0.lock().iter().filter(|it| it.key.0 == table).filter_map(describe_generation).collect()
+        let (views, sets): (_, Vec<_>) =
+            self.0.lock().iter().filter(|it| it.key.0 == table).filter_map(describe_generation).unzip();
+        CachedDeletions { views, container_count: sets.iter().map(count_container_ids).max().unwrap_or(0) }
+    }
+
+    /// Running queries keep the sets that they have.
+    pub fn discard_tables(&self, is_discarded: impl Fn(TableId) -> bool) {
+        self.0.lock().retain(|generation| !is_discarded(generation.key.0));
     }
 
     /// `snapshot` is `None` for a dropped table. Unless it has the holders of `view`, this fails with

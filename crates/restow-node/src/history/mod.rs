@@ -270,6 +270,8 @@ impl ReplicaManager {
                 history.store_history(stored, StoredHistory { pending_quarantine, ..stored.clone() }).await?;
                 quarantine::restart_process();
             }
+            // The log has continued without these ids, so it can have given them to other rows.
+            self.node.deletions.discard_tables(|table| limits.tables.contains_key(&table));
         }
         history.store_incarnations(stored, incarnations).await
     }

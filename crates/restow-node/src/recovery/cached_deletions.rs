@@ -1,6 +1,6 @@
 //! Hands the deleted rows in this node's memory to a forced recovery, which may lose their blocks.
 //!
-//! A node that has followed a lost history restarts, so each of these ids names the row that was deleted.
+//! A forced table log gives none of these ids to a new row, and a node that took no part in its recovery discards them.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use restow_format::{MAX_DELETION_BLOCK_ROWS, RowIdBitmap, decode_deletion_block, encode_deletion_blocks};
-use restow_protocol::messages::recovery::{ListCachedDeletions, ReadCachedDeletions};
+use restow_protocol::messages::recovery::{CachedDeletions, ListCachedDeletions, ReadCachedDeletions};
 use restow_types::table::DeletionView;
 use restow_types::{Error, NodeId, Result, TableId};
 
@@ -16,12 +16,12 @@ use super::RecoveryService;
 use crate::Node;
 use crate::container::run_blocking;
 
-/// Returns the latest cached version of each lineage of `table`, with a node that has it. Each of `nodes` must answer.
-pub(super) async fn list_cached_views(
+/// Returns the answer of each of `nodes`, in their order.
+pub(super) async fn list_cached_deletions(
     node: &Node,
     table: TableId,
     nodes: &[NodeId],
-) -> Result<Vec<(NodeId, DeletionView)>> {
+) -> Result<Vec<CachedDeletions>> {
     node.pool.discover_nodes(nodes).await;
     let list_views = async |id: &NodeId| {
         node.pool.call(*id, &ListCachedDeletions { table }).await.map_err(|error| {
@@ -31,9 +31,18 @@ pub(super) async fn list_cached_views(
             ))
         })
     };
+    try_join_all(nodes.iter().map(list_views)).await
+}
+
+/// Returns the latest cached version of each lineage of `table`, with a node that has it. Each of `nodes` must answer.
+async fn list_cached_views(
+    node: &Node,
+    table: TableId,
+    nodes: &[NodeId],
+) -> Result<Vec<(NodeId, DeletionView)>> {
     let mut latest_views = HashMap::new();
-    for (id, views) in nodes.iter().zip(try_join_all(nodes.iter().map(list_views)).await?) {
-        for view in views {
+    for (id, cached) in nodes.iter().zip(list_cached_deletions(node, table, nodes).await?) {
+        for view in cached.views {
             let latest = latest_views.entry(view.lineage).or_insert((*id, view));
             if (view.position, view.expiry_version) > (latest.1.position, latest.1.expiry_version) {
                 *latest = (*id, view);
@@ -63,8 +72,8 @@ impl RecoveryService {
     pub(super) async fn list_cached_deletions(
         self: Arc<Self>,
         request: ListCachedDeletions,
-    ) -> Result<Vec<DeletionView>> {
-        Ok(self.node.deletions.list_views(request.table))
+    ) -> Result<CachedDeletions> {
+        Ok(self.node.deletions.describe_table(request.table))
     }
 
     pub(super) async fn read_cached_deletions(

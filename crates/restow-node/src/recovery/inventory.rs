@@ -9,7 +9,7 @@ use restow_state::directory::{Assignment, ClusterInventory, InitialReplica, Plac
 use restow_state::table::TableInventory;
 use restow_types::{Error, GroupId, NodeId, Result, TableId};
 
-use super::cached_deletions::list_cached_views;
+use super::cached_deletions::list_cached_deletions;
 use crate::Node;
 
 pub(super) type Inventories = Vec<(NodeId, NodeInventory)>;
@@ -98,9 +98,11 @@ pub async fn collect_table_inventory(
             *position = replica.applied.map(|it| it.log_position).unwrap_or_default().max(*position);
         }
     }
-    let has_cached_deletions = !list_cached_views(node, table, &nodes).await?.is_empty();
+    let cached = list_cached_deletions(node, table, &nodes).await?;
+    let has_cached_deletions = cached.iter().any(|it| !it.views.is_empty());
     Ok(TableInventory {
-        container_count,
+        // A forced directory can have forgotten a container, and a later recovery would repeat its deletions.
+        container_count: cached.iter().map(|it| it.container_count).fold(container_count, u32::max),
         containers,
         is_restored: directory.is_confirmed,
         has_cached_deletions,

@@ -69,7 +69,7 @@ pub enum RecoveryCommand {
 /// What the directory and the nodes know of a table.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TableInventory {
-    /// Above every container id that the directory has placed.
+    /// Above every container id that the directory has placed, or that a node has a deleted row id of.
     pub container_count: u32,
     /// The containers that have a replica, each with the latest position that one has applied.
     pub containers: BTreeMap<ContainerId, (ContainerDefinition, LogPosition)>,
@@ -369,9 +369,12 @@ impl TableState {
 
     fn complete_recovery(&mut self) {
         self.recovery = None;
+        // A forced directory can have lost a placement, and a node can still have deleted row ids of that container.
+        let first_unused_id = ContainerId(if self.has_deletion_fence() { self.container_count } else { 0 });
         self.reopen_streams();
         // The lost entries may have published rows that their containers have lost too.
-        let entries = self.snapshot.iter_open_containers().filter(|entry| !entry.needs_placement());
+        let entries = (self.snapshot.iter_open_containers())
+            .filter(|entry| !entry.needs_placement() || entry.definition.id < first_unused_id);
         for container in Vec::from_iter(entries.map(|entry| entry.definition.id)) {
             self.retire_row_ids(container);
         }

@@ -1,8 +1,8 @@
 //! The table log's rules for deletions that a forced recovery loses, and for deleted values that outlast their rows.
 
 use restow_state::table::{
-    DeletionSummary, Publication, PurgeStep, RecoveryCommand, RepetitionStep, TableCommand, TableInventory,
-    TableOptions, TableState,
+    DeletionSummary, Publication, PurgeStep, RecoveryCommand, RecoveryStep, RepetitionStep, TableCommand,
+    TableInventory, TableOptions, TableState,
 };
 use restow_types::{
     ColumnId, ColumnStatistics, ContainerId, ContainerVersion, ContentHash, Lineage, LogPosition, RowIdSet,
@@ -72,6 +72,24 @@ fn each_command_that_can_lose_a_deletion_sets_the_fence() {
         apply_recovery_command(&mut table, RecoveryCommand::Start { lineage, inventory });
         assert_eq!(table.has_deletion_fence(), has_cached_deletions);
         assert_eq!(table.get_change_count().is_some(), has_cached_deletions);
+    }
+}
+
+/// The log knows an unplaced container 0, of which the nodes and the directory have no trace.
+#[test]
+fn a_forced_log_opens_no_container_that_cached_deletions_can_name() {
+    for (write_streams, container_count) in [(0, 1), (0, 4), (1, 1), (1, 4), (3, 3), (3, 7)] {
+        let options = TableOptions { write_streams, ..TableOptions::default() };
+        let mut table = TableState::new(TableId(0), create_schema(), options);
+        let inventory = TableInventory { container_count, has_cached_deletions: true, ..Default::default() };
+        apply_recovery_command(&mut table, RecoveryCommand::Start { lineage: Lineage(7), inventory });
+        let steps = table.get_recovery().unwrap().pending_containers.clone().into_iter();
+        for step in steps.map(RecoveryStep::ConfirmContainer).chain([RecoveryStep::CompleteAndSeal]) {
+            table.apply(TableCommand::ContinueRecovery { lineage: Lineage(7), step }).unwrap();
+        }
+        let ids = Vec::from_iter(table.get_snapshot().iter_open_containers().map(|it| it.definition.id.0));
+        assert_eq!(ids.len(), write_streams.max(1) as usize, "{ids:?}");
+        assert!(ids.iter().all(|id| *id >= container_count), "{ids:?} with {container_count} containers");
     }
 }
 

@@ -86,6 +86,24 @@ async fn start_five_nodes(voter_timeout_seconds: Option<u64>) -> (ProcessCluster
     (cluster, client)
 }
 
+async fn move_partitions(client: &Client, node: NodeId) {
+    let snapshot = client.get_table_snapshot(TABLE).await.unwrap();
+    let moves = snapshot.global_indexes.iter_partitions().map(|(_, partition)| {
+        restow_client::GlobalIndexChange::SetNodes { partition: partition.id, nodes: vec![node] }
+    });
+    client.change_global_indexes(snapshot.id, snapshot.version, moves.collect()).await.unwrap();
+}
+
+/// The partition's node then has the table's deleted row ids in memory.
+async fn wait_for_partition_scan(client: &Client) {
+    wait_until("a partition has answered", async || {
+        let query = format!("SELECT value FROM {TABLE} WHERE value = 5");
+        let mut result = client.sql(&query, &Default::default()).await.unwrap();
+        result.collect_batches().await.is_ok() && result.get_scan_summary().partitions_scanned > 0
+    })
+    .await;
+}
+
 /// Returns the index of the lost node. The surviving replica lacks the deletion of the values from 20 to 29.
 ///
 /// With `loses_logs`, most disks of the table's log and of the directory are lost too.
@@ -97,22 +115,14 @@ async fn start_with_lost_deletion(loses_logs: bool) -> (ProcessCluster, usize) {
     let replicas = &snapshot.containers[0].replicas;
     let other_node =
         cluster.get_nodes().iter().map(|node| node.id).find(|id| !replicas.contains(id)).unwrap();
-    let moves = snapshot.global_indexes.iter_partitions().map(|(_, partition)| {
-        restow_client::GlobalIndexChange::SetNodes { partition: partition.id, nodes: vec![other_node] }
-    });
-    client.change_global_indexes(snapshot.id, snapshot.version, moves.collect()).await.unwrap();
+    move_partitions(&client, other_node).await;
     let [first, second, survivor] = [0, 1, 2].map(|index| replicas[index].0 as usize - 1);
     wait_for_replicas(&cluster, &client, survivor).await;
     // Longer than the survivor takes to store a checkpoint, which makes it apply the commits after its restart.
     tokio::time::sleep(Duration::from_secs(3)).await;
     cluster.kill_node(survivor);
     delete_values(&cluster, "value >= 20").await;
-    wait_until("a partition has answered", async || {
-        let query = format!("SELECT value FROM {TABLE} WHERE value = 5");
-        let mut result = client.sql(&query, &Default::default()).await.unwrap();
-        result.collect_batches().await.is_ok() && result.get_scan_summary().partitions_scanned > 0
-    })
-    .await;
+    wait_for_partition_scan(&client).await;
     cluster.kill_node(first);
     cluster.wipe_node(second).unwrap();
     if loses_logs {
@@ -222,6 +232,52 @@ async fn the_leader_of_a_forced_table_log_removes_its_fence() {
     })
     .await;
     assert_values(&cluster, 0..20).await;
+}
+
+/// The first recovery has no trace of the later containers, except in the deleted row ids of the drained node.
+#[tokio::test(flavor = "multi_thread")]
+async fn cached_deletions_of_a_forgotten_container_delete_no_later_rows() {
+    const SURVIVOR: usize = 4;
+    const DRAINED: usize = 5;
+    let options = ClusterOptions {
+        node_count: 6,
+        no_merge: true,
+        voter_timeout_seconds: LONG_VOTER_TIMEOUT,
+        ..ClusterOptions::default()
+    };
+    let mut cluster = start_cluster_with(options).await;
+    let ids = Vec::from_iter(cluster.get_nodes().iter().map(|node| node.id));
+    run_restow_json(&cluster, &["cluster", "drain", "node6"]).await;
+    let client = cluster.create_client();
+    let table = create_table(&client, 20).await;
+    append_batches(&client, 0..10).await;
+    client.wait_for_placement(table).await.unwrap();
+    run_restow_json(&cluster, &["global-index", "create", TABLE, "--key", "value", "--hash"]).await;
+    move_partitions(&client, ids[DRAINED]).await;
+    wait_for_full_groups(&cluster, &client, &[0, 1, 2, 3, SURVIVOR]).await;
+    cluster.kill_node(SURVIVOR);
+    append_batches(&client, 10..100).await;
+    delete_values(&cluster, "value >= 10").await;
+    wait_for_partition_scan(&client).await;
+
+    (0..SURVIVOR).for_each(|index| cluster.kill_node(index));
+    cluster.spawn_node(SURVIVOR).unwrap();
+    let client = cluster.create_client();
+    wait_until("the survivor answers", async || client.get_status().await[SURVIVOR].status.is_ok()).await;
+    let report = client.recover_cluster(&ids[..SURVIVOR], RecoveryScope::Cluster).await.unwrap();
+    assert!(report.failures.is_empty(), "{report:?}");
+    run_restow_json(&cluster, &["cluster", "undrain", "node6"]).await;
+    append_batches(&client, 1000..1100).await;
+    client.wait_for_placement(table).await.unwrap();
+    wait_for_full_groups(&cluster, &client, &[SURVIVOR, DRAINED]).await;
+    wait_for_replicas(&cluster, &client, DRAINED).await;
+
+    cluster.kill_node(SURVIVOR);
+    let report = client.recover_cluster(&ids[..DRAINED], RecoveryScope::Cluster).await.unwrap();
+    assert!(report.failures.is_empty(), "{report:?}");
+    let query = format!("SELECT value FROM {TABLE} WHERE value >= 1000");
+    let row_count = count_result_rows(&cluster.create_client(), &query, None).await.unwrap();
+    assert_eq!(row_count, 100, "repeated deletions: {:?}", report.repeated_deletions);
 }
 
 async fn count_result_rows(
