@@ -80,8 +80,15 @@ impl NodeReport {
         }
     }
 
-    /// Gives a problem to each replica of a container that has yet to spread to a second rack.
+    /// Gives a problem to each replica of a container that has yet to spread to a second rack, unless no node of another
+    /// rack answers this client.
     fn add_rack_problems(reports: &mut [Self], cluster: &ClusterDescription) {
+        let answering_nodes: HashSet<_> =
+            reports.iter().filter(|it| it.status.is_ok()).map(|it| it.node.id).collect();
+        let entries = cluster.nodes.iter().filter(|entry| answering_nodes.contains(&entry.info.id));
+        if entries.map(|entry| &entry.info.rack).collect::<HashSet<_>>().len() < 2 {
+            return;
+        }
         let groups: HashSet<_> = cluster.single_rack_containers.iter().collect();
         for replica in reports.iter_mut().flat_map(|it| &mut it.status).flat_map(|it| &mut it.replicas) {
             if groups.contains(&replica.group) {

@@ -22,6 +22,7 @@ pub enum Request {
     CompactLog,
     TransferLeadership(NodeId),
     ChangeMembership { voters: BTreeSet<NodeId>, learners: BTreeSet<NodeId> },
+    AwaitIncarnation,
     PreviewForcedRecovery,
     ForceCommit { expected_last: LogPosition },
     ForceRecovery { expected_last: LogPosition, command: Bytes },

@@ -140,10 +140,6 @@ impl<M: StateMachine> MultiRaft<M> {
         self.change_replica(group_id, |replica| replica.set_peer_hints(peer_hints));
     }
 
-    pub fn set_holders(&mut self, group_id: GroupId, holders: Vec<NodeId>) {
-        self.change_replica(group_id, |replica| replica.set_holders(holders));
-    }
-
     pub fn notify_payload_arrived(&mut self, group_id: GroupId) {
         self.change_replica(group_id, Replica::retry_blocked_input);
     }

@@ -77,8 +77,9 @@ pub enum NonVotingReason {
     /// The log ends before `min_log_position`, the best position among the peers.
     CatchingUp { min_log_position: LogPosition },
     /// A majority has restarted, so the embedder must call [`GroupHandle::confirm_incarnation`](crate::GroupHandle).
-    /// The log ends at `last`, and `replicas` have answered this one, itself included.
-    AwaitingIncarnation { last: LogPosition, replicas: Vec<NodeId> },
+    /// The log ends at `last`, and `replicas` have answered this one, itself included. A commit needs a majority of
+    /// one of `voter_sets`, or is of a later membership.
+    AwaitingIncarnation { last: LogPosition, replicas: Vec<NodeId>, voter_sets: Vec<BTreeSet<NodeId>> },
     /// The group has continued without acknowledged commits.
     Diverged,
 }

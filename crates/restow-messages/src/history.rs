@@ -1,8 +1,8 @@
 //! The requests that start and spread incarnations.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use restow_types::directory::{DirectoryVersions, Incarnation, TableBranch};
+use restow_types::directory::{DirectoryVersions, Incarnation, Promise, TableBranch};
 use restow_types::{GroupId, LogPosition, NodeId, TableId};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,8 @@ pub struct NodeKnowledge {
     /// It omits the logs of which the node knows nothing.
     pub logs: BTreeMap<GroupId, LogKnowledge>,
     pub directory_versions: DirectoryVersions,
+    /// The outstanding ones of those logs.
+    pub promises: BTreeMap<TableId, Promise>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -41,6 +43,23 @@ impl Request for ReadKnownCommits {
     }
 }
 
+/// Asks a node to store `promises` for its replicas of those tables' logs, and to stop the replicas.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PromiseIncarnation {
+    pub promises: BTreeMap<TableId, Promise>,
+}
+
+impl Request for PromiseIncarnation {
+    const METHOD: &'static str = "history.promise_incarnation";
+    const IS_READ_ONLY: bool = false;
+    /// The last position of each replica that has promised.
+    type Response = BTreeMap<TableId, LogPosition>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
 /// Asks the directory's leader whether a table's log may continue from `branch` after a restart of most of its replicas.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ContinueTableLog {
@@ -48,14 +67,23 @@ pub struct ContinueTableLog {
     pub branch: TableBranch,
     /// The replicas that have answered the caller. All of them must take part.
     pub replicas: Vec<NodeId>,
+    /// A majority of each set must promise the incarnation.
+    pub voter_sets: Vec<BTreeSet<NodeId>>,
     /// One of these must take part too, unless none is in service.
     pub awaited_observers: Vec<NodeId>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Continuation {
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Grant {
     /// The replica may vote once its node has this many incarnations of the directory's list.
-    Granted { incarnation_count: usize },
+    pub incarnation_count: usize,
+    /// The participants that are not known to have adopted them.
+    pub unconfirmed_nodes: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Continuation {
+    Granted(Grant),
     /// A node knows this later commit.
     Behind(LogPosition),
 }
@@ -83,6 +111,20 @@ impl Request for AddIncarnation {
     const IS_READ_ONLY: bool = false;
     /// The number of incarnations afterwards.
     type Response = usize;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
+/// Tells a replica of the directory to commit the directory's own incarnation before any other command, should it lead.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PrepareIncarnation(pub AddIncarnation);
+
+impl Request for PrepareIncarnation {
+    const METHOD: &'static str = "history.prepare_incarnation";
+    const IS_READ_ONLY: bool = false;
+    type Response = ();
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Node

@@ -59,8 +59,8 @@ pub use schema::{
 };
 pub use statistics::{ColumnStatistics, Statistics};
 pub use test_hooks::{
-    DISK_FAULT_VARIABLE, DiskFault, InjectedBug, NO_DIRECT_READS_VARIABLE, are_direct_reads_disabled,
-    check_test_hooks,
+    DISK_FAULT_VARIABLE, DiskFault, INCARNATION_CRASH_VARIABLE, InjectedBug, NO_DIRECT_READS_VARIABLE,
+    are_direct_reads_disabled, check_test_hooks, is_incarnation_crash_enabled,
 };
 pub use time_zone::{normalize_zone_name, parse_time_zone};
 pub use value::{Value, get_f32_order_key, get_f64_order_key, get_prefix_order_key};

@@ -131,6 +131,7 @@ impl Injector<'_> {
             FaultKind::HiddenRollback if is_running => return self.hide_rollback(node).await,
             FaultKind::TwoOldDisks => return self.swap_two_disks().await,
             FaultKind::LostHistory => return self.return_with_lost_history(node).await,
+            FaultKind::RebootWithoutDirectory => return self.reboot_without_directory().await,
             FaultKind::FlipRunning => details += &self.flip_bits(node, "containers"),
             FaultKind::FlipStopped => {
                 self.cluster.processes.kill_node(node);

@@ -56,6 +56,9 @@ pub enum FaultKind {
     /// All nodes but one continue from old disks, and that one returns with appends, columns and names that they have
     /// lost. Only injected if named
     LostHistory,
+    /// Most replicas of the directory are killed, and most machines of the table's log then reboot, one of them twice.
+    /// Another is sometimes paused meanwhile. Only injected if named
+    RebootWithoutDirectory,
     /// Every write and sync of one node fails with EIO. Only injected if named
     FailedWrite,
     /// One node's reads fail with EIO. Only injected if named
@@ -95,6 +98,7 @@ impl FaultKind {
                 | Self::HiddenRollback
                 | Self::TwoOldDisks
                 | Self::LostHistory
+                | Self::RebootWithoutDirectory
         )
     }
 

@@ -16,6 +16,7 @@ mod membership;
 mod old_disks;
 mod queries;
 mod races;
+mod reboots;
 mod reorganizations;
 mod schedule;
 mod streams;

@@ -105,6 +105,15 @@ async fn history_is_clean_while_a_node_returns_with_a_lost_history() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn history_is_clean_while_a_table_log_reboots_without_the_directory() {
+    let arguments = "--seed 1 --nodes 9 --duration 5s --single-faults --faults reboot-without-directory";
+    let report = run_faults(parse_options(arguments)).await.unwrap();
+    assert!(report.verdict.violations.is_empty(), "{report}");
+    assert!(report.summary.coverage["returns of a table without the directory"] > 0, "{report}");
+    println!("{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_request_fails_while_one_node_lacks_a_working_disk_or_descriptors() {
     let faults = "failed-write,failed-read,hung-read,nearly-full-disk,no-inodes,no-descriptors";
     let options = parse_options(&format!("--seed 1 --duration 40s --single-faults --faults {faults}"));

@@ -22,10 +22,7 @@ impl<M: StateMachine> Replica<M> {
             return;
         }
         tracing::error!(group = %self.group_id, "the replica stops: its group has lost acknowledged commits");
-        self.become_follower(self.raft.term.max(term));
-        self.abandon_proposals("the group has lost acknowledged commits");
-        self.blocked_appends.clear();
-        self.snapshots.incoming = None;
+        self.stop_participation(self.raft.term.max(term), "the group has lost acknowledged commits");
         self.gate = Some(Gate::for_divergence(self.is_corrupt(), &mut self.random));
         self.get_other_members().into_iter().for_each(|peer| self.send_request(peer, Body::Diverged));
     }

@@ -7,6 +7,8 @@
 //! Several disks can be old at once. If the replicas that are recovering or silent form a majority, the replies are
 //! *unconfirmed*: a container then asks its witness, and a log waits for the silent voters and for an incarnation. A
 //! restarted replica does not count as recovering if its node proves that its disk is current (`LogMarker`).
+//!
+//! A replica that has promised an incarnation waits for it even if the replies are confirmed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,6 +37,8 @@ pub struct Gate {
     /// The published position at the fence that this replica requested.
     witness_min_log_position: Option<LogPosition>,
     continuation: Continuation,
+    /// Whether only [`Replica::confirm_incarnation`] opens the gate.
+    has_promise: bool,
     /// The greatest commit that a node outside the group has recorded.
     observed_position: LogPosition,
     /// Whether the group has lost acknowledged entries; see `divergence`.
@@ -48,7 +52,10 @@ pub struct Gate {
 enum Continuation {
     Confirmed,
     /// The reports of these replicas are unconfirmed. The replica follows no leader, which may be a deposed one.
-    AwaitingIncarnation(Vec<NodeId>),
+    AwaitingIncarnation {
+        replicas: Vec<NodeId>,
+        voter_sets: Vec<BTreeSet<NodeId>>,
+    },
     /// The embedder has confirmed an incarnation.
     Granted,
 }
@@ -64,6 +71,7 @@ impl Gate {
             is_corrupt,
             witness_min_log_position: None,
             continuation: Continuation::Confirmed,
+            has_promise: false,
             observed_position: LogPosition::default(),
             is_diverged: false,
             stalled_ticks: 0,
@@ -104,6 +112,13 @@ impl Evidence {
 
     pub fn get_voter_sets(&self) -> Vec<&BTreeSet<NodeId>> {
         self.get_memberships().into_iter().flat_map(Membership::get_voter_sets).collect()
+    }
+
+    fn create_pending_continuation(&self) -> Continuation {
+        Continuation::AwaitingIncarnation {
+            replicas: self.reports.keys().copied().collect(),
+            voter_sets: self.get_voter_sets().into_iter().cloned().collect(),
+        }
     }
 
     /// Returns the voters that have not answered.
@@ -161,7 +176,7 @@ impl<M: StateMachine> Replica<M> {
     pub(super) fn is_awaiting_incarnation(&self) -> bool {
         self.gate
             .as_ref()
-            .is_some_and(|gate| matches!(gate.continuation, Continuation::AwaitingIncarnation(_)))
+            .is_some_and(|gate| matches!(gate.continuation, Continuation::AwaitingIncarnation { .. }))
     }
 
     pub(super) fn is_corrupt(&self) -> bool {
@@ -176,10 +191,11 @@ impl<M: StateMachine> Replica<M> {
         if let Some(min_log_position) = gate.min_log_position {
             let is_caught_up = self.get_last_position() >= min_log_position;
             return Some(match &gate.continuation {
-                Continuation::AwaitingIncarnation(replicas) if is_caught_up => {
+                Continuation::AwaitingIncarnation { replicas, voter_sets } if is_caught_up => {
                     NonVotingReason::AwaitingIncarnation {
                         last: self.get_last_position(),
                         replicas: replicas.clone(),
+                        voter_sets: voter_sets.clone(),
                     }
                 }
                 _ => NonVotingReason::CatchingUp { min_log_position },
@@ -286,7 +302,12 @@ impl<M: StateMachine> Replica<M> {
         if let Some(published) = gate.witness_min_log_position.filter(|_| evidence.is_quorum()) {
             self.adopt_min_log_position(term, best_position.max(published));
         } else if evidence.is_sufficient() && evidence.is_confirmed() {
-            self.set_continuation(Continuation::Confirmed);
+            let continuation = if gate.has_promise {
+                evidence.create_pending_continuation()
+            } else {
+                Continuation::Confirmed
+            };
+            self.set_continuation(continuation);
             self.adopt_min_log_position(term, best_position);
         } else if self.witness.is_none() {
             self.adopt_unconfirmed_evidence(&evidence);
@@ -306,9 +327,7 @@ impl<M: StateMachine> Replica<M> {
         if self.needs_incarnation
             && self.gate.as_ref().is_some_and(|gate| gate.continuation != Continuation::Granted)
         {
-            self.set_continuation(Continuation::AwaitingIncarnation(
-                evidence.reports.keys().copied().collect(),
-            ));
+            self.set_continuation(evidence.create_pending_continuation());
         }
         self.adopt_min_log_position(evidence.get_highest_term(), evidence.get_best_position());
     }
@@ -319,9 +338,30 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
+    /// Closes the gate of a replica that has promised an incarnation.
+    pub(super) fn await_incarnation(&mut self) {
+        if !self.is_awaiting_peers() && !self.is_awaiting_incarnation() {
+            self.has_current_disk |= self.gate.is_none();
+            self.stop_participation(self.raft.term, "the log waits for an incarnation");
+            let observed_position = self.gate.as_ref().map(|gate| gate.observed_position).unwrap_or_default();
+            self.gate = Some(Gate { observed_position, ..Gate::new(self.is_corrupt(), &mut self.random) });
+            self.send_recovery_probes();
+        }
+        self.gate.iter_mut().for_each(|gate| gate.has_promise = true);
+    }
+
+    /// Precedes the replacement of the gate.
+    pub(super) fn stop_participation(&mut self, term: u64, reason: &str) {
+        self.become_follower(term);
+        self.abandon_proposals(reason);
+        self.blocked_appends.clear();
+        self.snapshots.incoming = None;
+    }
+
     pub fn confirm_incarnation(&mut self) {
         if self.is_awaiting_incarnation() {
             self.set_continuation(Continuation::Granted);
+            self.gate.iter_mut().for_each(|gate| gate.has_promise = false);
             self.branch_position = Some(self.get_last_position());
             self.wake_peers();
         }
@@ -389,7 +429,7 @@ impl<M: StateMachine> Replica<M> {
         gate.stalled_ticks = gate.stalled_ticks.saturating_add(1);
         let stalled_ticks = gate.stalled_ticks;
         // Reports go stale: a peer may recover, or crash before it syncs the entry at the minimum log position.
-        let is_waiting = matches!(gate.continuation, Continuation::AwaitingIncarnation(_));
+        let is_waiting = matches!(gate.continuation, Continuation::AwaitingIncarnation { .. });
         let probe_interval_ticks =
             if is_waiting { QUORUM_TIMEOUT_TICKS / 2 } else { 2 * QUORUM_TIMEOUT_TICKS };
         if !has_leader && stalled_ticks.is_multiple_of(probe_interval_ticks) {

@@ -25,25 +25,10 @@ fn create_vote_message(commit: LogPosition) -> eraftpb::Message {
 }
 
 impl<M: StateMachine> Replica<M> {
-    pub fn set_holders(&mut self, holders: Vec<NodeId>) {
-        self.holders = Some(holders.into_iter().collect());
-    }
-
-    /// A non-voting replica must hear from any node, since both its membership and its holders can be outdated.
-    fn is_unknown_sender(&self, node: NodeId) -> bool {
-        self.holders.as_ref().is_some_and(|holders| !holders.contains(&node))
-            && self.gate.is_none()
-            && self.get_leader() != Some(node)
-            && !self.membership.get_nodes().contains(&node)
-    }
-
     pub fn receive_envelope(&mut self, from: NodeId, envelope: Envelope) {
         let Envelope { term, session, challenge, body } = envelope;
         // raft-rs treats a message of term 0 as local, and adds 1 to terms without a check.
         if self.fatal_failure.is_some() || term == 0 || term > u64::MAX / 2 {
-            return;
-        }
-        if self.is_unknown_sender(from) && !matches!(body, Body::RecoveryProbe { .. }) {
             return;
         }
         self.observe_session(from, session);

@@ -81,8 +81,6 @@ pub struct Replica<M: StateMachine> {
     /// The entry of this leader that must be published before it leaves joint consensus.
     joint_marker: Option<LogPosition>,
     peer_hints: BTreeSet<NodeId>,
-    /// See [`GroupHandle::set_holders`](crate::GroupHandle::set_holders).
-    holders: Option<BTreeSet<NodeId>>,
     peers: BTreeMap<NodeId, Peer>,
     /// The number of ticks while awake.
     tick_count: u64,

@@ -29,6 +29,7 @@ pub struct ReplicaOptions {
     pub has_witness: bool,
     /// See [`GroupOptions`](crate::GroupOptions).
     pub needs_incarnation: bool,
+    pub has_promise: bool,
     pub silent_voter_ticks: u64,
     pub has_current_disk: bool,
     pub stored: StoredGroup,
@@ -121,7 +122,6 @@ impl<M: StateMachine> Replica<M> {
             applied,
             membership,
             peer_hints: options.peer_hints.iter().copied().collect(),
-            holders: None,
             peers: BTreeMap::new(),
             tick_count: 0,
             session: Session::new(is_trusted, &mut random),
@@ -150,6 +150,9 @@ impl<M: StateMachine> Replica<M> {
             random,
         };
         replica.apply_committed_entries();
+        if options.has_promise {
+            replica.await_incarnation();
+        }
         replica.start_election_timer(options.initial_voters.first().copied());
         replica.advance_gate();
         replica.send_recovery_probes();

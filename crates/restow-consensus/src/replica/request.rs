@@ -83,6 +83,12 @@ impl<M: StateMachine> Replica<M> {
                 self.add_waiter(request_id, Condition::Compaction { index: self.checkpoints.durable_index })
             }
             Request::TransferLeadership(target) => self.submit_transfer(request_id, target),
+            Request::AwaitIncarnation => {
+                self.await_incarnation();
+                self.outcomes
+                    .push((request_id, Ok(Reply { position: self.get_last_position(), output: None })));
+                Ok(())
+            }
             Request::PreviewForcedRecovery => self.preview_forced_recovery(request_id),
             Request::ForceCommit { expected_last } => self.force_commit(request_id, expected_last),
             Request::ForceRecovery { expected_last, command } => self

@@ -61,7 +61,6 @@ pub enum Input {
     ConnectionFailed(NodeId),
     PayloadArrived(GroupId),
     PeerHints(GroupId, Vec<NodeId>),
-    Holders(GroupId, Vec<NodeId>),
     Open(Box<NewGroup>, oneshot::Sender<Result<(ReplicaKey, GroupWatches)>>),
     Remove(GroupId, oneshot::Sender<Result<()>>),
     WritesCompleted { sequence: u64 },
@@ -191,7 +190,6 @@ impl Driver {
             Input::Wake(group_id) => self.core.wake_group(group_id),
             Input::PayloadArrived(group_id) => self.core.notify_payload_arrived(group_id),
             Input::PeerHints(group_id, peer_hints) => self.core.set_peer_hints(group_id, peer_hints),
-            Input::Holders(group_id, holders) => self.core.set_holders(group_id, holders),
             Input::Open(group, reply) => {
                 // If the caller has gone, no handle exists, and the replica would block every later opening.
                 if let Err(Ok((key, _))) = reply.send(self.open_group(*group)) {
@@ -249,6 +247,7 @@ impl Driver {
             is_trusted,
             may_have_lost_log,
             needs_incarnation,
+            has_promise,
             silent_voter_timeout,
             has_current_disk,
             checkpoint_store,
@@ -262,6 +261,7 @@ impl Driver {
             skips_recovery_gate: is_trusted && is_new && !self.closed_groups.contains(&group_id),
             has_witness: witness.is_some(),
             needs_incarnation,
+            has_promise,
             silent_voter_ticks: silent_voter_timeout.div_duration_f64(TICK_INTERVAL) as u64,
             has_current_disk: has_current_disk && !is_new,
             stored,

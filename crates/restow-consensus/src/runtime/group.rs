@@ -80,12 +80,6 @@ impl GroupHandle {
         let _ = self.inputs.send(Input::PeerHints(self.key.group_id, peer_hints));
     }
 
-    /// Makes a voting replica answer only the probes of a node that is neither one of `holders`, a member nor its leader.
-    /// Such a node can have a longer log of another history, or of another group with the same id.
-    pub fn set_holders(&self, holders: Vec<NodeId>) {
-        let _ = self.inputs.send(Input::Holders(self.key.group_id, holders));
-    }
-
     /// Waits until the local state machine has applied every command that committed before this call.
     ///
     /// It works on any replica; a follower asks the leader. Returns the applied position.
@@ -125,6 +119,12 @@ impl GroupHandle {
     /// Reports that the witness rejected a publication. The group then elects a leader that can publish.
     pub fn observe_fence(&self, fence_term: u64) {
         let _ = self.inputs.send(Input::FenceObserved { group_id: self.key.group_id, fence_term });
+    }
+
+    /// Makes the replica acknowledge and vote for nothing until [`Self::confirm_incarnation`], whichever peers answer
+    /// it. Returns its last position. After a restart, [`GroupOptions::has_promise`](crate::GroupOptions) does the same.
+    pub async fn await_incarnation(&self) -> Result<LogPosition> {
+        Ok(self.submit_request(Request::AwaitIncarnation).await?.position)
     }
 
     /// Answers [`NonVotingReason::AwaitingIncarnation`](crate::NonVotingReason): no node that has answered knows a later

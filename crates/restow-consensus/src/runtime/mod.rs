@@ -114,6 +114,8 @@ pub struct GroupOptions {
     pub may_have_lost_log: bool,
     /// Whether the replica votes only after [`GroupHandle::confirm_incarnation`] if a majority has restarted.
     pub needs_incarnation: bool,
+    /// Whether it does so in any case; see [`GroupHandle::await_incarnation`].
+    pub has_promise: bool,
     /// How long a replica without a witness waits for a silent voter, if the voters that are silent or have restarted
     /// form a majority.
     pub silent_voter_timeout: Duration,
@@ -134,6 +136,7 @@ impl GroupOptions {
             is_trusted: false,
             may_have_lost_log: false,
             needs_incarnation: false,
+            has_promise: false,
             silent_voter_timeout: Duration::MAX,
             has_current_disk: false,
             checkpoint_store: None,

@@ -96,6 +96,7 @@ impl<W: Workload> World<W> {
             skips_recovery_gate: is_trusted || self.bug == Some(InjectedBug::VoteWithOldDisk),
             has_witness: self.config.has_witness,
             needs_incarnation: false,
+            has_promise: false,
             silent_voter_ticks: SILENT_VOTER_TICKS,
             // Every third start follows a reboot.
             has_current_disk: !self.config.has_witness

@@ -34,6 +34,7 @@ struct Script {
     /// Whether a replica that starts empty knows that its disk was replaced.
     marks_empty_disks: bool,
     needs_incarnation: bool,
+    promised_nodes: Vec<u32>,
     /// The nodes that start with a proof that their disks are current.
     proven_nodes: Vec<u32>,
     disks: BTreeMap<u32, Disk>,
@@ -74,6 +75,7 @@ impl Script {
             skips_recovery_gate: is_trusted,
             has_witness: false,
             needs_incarnation: self.needs_incarnation,
+            has_promise: self.promised_nodes.contains(&node),
             silent_voter_ticks: SILENT_VOTER_TICKS,
             has_current_disk: self.proven_nodes.contains(&node),
             stored: if group_id == GROUP { self.disks[&node].log.clone() } else { StoredGroup::default() },
@@ -529,28 +531,20 @@ fn a_follower_is_lagging_from_a_while_after_a_missed_commit_until_it_has_caught_
     assert!(!script.statuses[&2].is_lagging);
 }
 
-/// Node 3 has the longer log of another group with the same id, as after old disks have lost that group's creation.
+/// Node 2 is cut off while node 3 replaces node 1, and node 0 then dies.
 #[test]
-fn a_node_that_is_neither_a_holder_nor_a_member_wins_no_election() {
-    for (holders, is_elected) in [(vec![0, 1, 2], false), (vec![0, 1, 2, 3], true)] {
-        let mut lost_script = Script::start(4);
-        (0..5).for_each(|id| lost_script.propose(0, id));
-        lost_script.deliver_among(&[0, 1, 2, 3]);
-        let mut script = Script::start(3);
-        script.cores.insert(3, lost_script.cores.remove(&3).unwrap());
-        script.disks.insert(3, lost_script.disks.remove(&3).unwrap());
-        for node in [1, 2] {
-            script
-                .run_on(node, |core| core.set_holders(GROUP, holders.iter().copied().map(NodeId).collect()));
-            (0..ELECTION_TIMEOUT_TICKS.end).for_each(|_| script.run_on(node, MultiRaft::tick));
-        }
-        script.messages.clear();
-        for _ in 0..100 {
-            script.run_on(3, MultiRaft::tick);
-            script.deliver_among(&[1, 2, 3]);
-        }
-        assert_eq!(script.statuses[&1].leader == Some(NodeId(3)), is_elected, "holders {holders:?}");
+fn a_voter_that_has_missed_a_move_elects_the_new_member() {
+    let mut script = Script::start(3);
+    script.start_with_empty_disk(3, true);
+    for (id, voters, learners) in [(1, [0, 1, 2], vec![3]), (2, [0, 2, 3], Vec::new())] {
+        let learners = learners.into_iter().map(NodeId).collect();
+        script.submit(0, id, Request::ChangeMembership { voters: voters.map(NodeId).into(), learners });
+        (0..IDLE_DELAY_TICKS).for_each(|_| script.tick_among(&[0, 1, 3]));
+        assert!(script.has_succeeded(id));
     }
+    script.messages.clear();
+    assert!(!script.statuses[&2].membership.get_nodes().contains(&NodeId(3)));
+    assert_eq!(script.elect_among(&[2, 3]).0, 3);
 }
 
 /// Node 0 has kept running, but an election that only the lost disks and node 4 knew may have deposed it.
@@ -571,6 +565,31 @@ fn restarted_replicas_neither_vote_nor_follow_a_leader_before_their_incarnation(
         script.run_on(node, |core| core.confirm_incarnation(GROUP));
     }
     script.elect_among(&nodes);
+}
+
+/// All five answer, and at most one has restarted, so only the promises keep the gates closed.
+#[test]
+fn a_quorum_that_has_promised_an_incarnation_commits_nothing_until_it_is_confirmed() {
+    for promised_nodes in [[0, 1, 2], [2, 3, 4]] {
+        let mut script = Script { needs_incarnation: true, promised_nodes: vec![2], ..Script::start(5) };
+        for node in promised_nodes {
+            script.submit(node, u64::MAX, Request::AwaitIncarnation);
+        }
+        script.outcomes.clear();
+        script.start_with_disk(2, script.disks[&2].clone(), false);
+        let nodes = [0, 1, 2, 3, 4];
+        for id in 0..3 * SILENT_VOTER_TICKS {
+            script.propose((id % 5) as u32, id);
+            script.tick_among(&nodes);
+        }
+        assert!(script.outcomes.values().all(|outcome| outcome.is_err()));
+        for node in promised_nodes {
+            let reason = &script.statuses[&node].non_voting_reason;
+            assert!(matches!(reason, Some(NonVotingReason::AwaitingIncarnation { .. })), "{reason:?}");
+            script.run_on(node, |core| core.confirm_incarnation(GROUP));
+        }
+        script.elect_among(&nodes);
+    }
 }
 
 #[test]

@@ -1,27 +1,36 @@
 //! A table's log that continues with and without the directory, checked with the real [`IncarnationLists`].
 //!
-//! As in `history_model`, a commit is one step of two replicas. The first two reboot together, from their own disks or
-//! from old copies. The third may be silent, and may hold a lost history. Any replica may start a local incarnation,
-//! and the directory may commit its own at any later time.
+//! As in `history_model`, a commit is one step of two replicas. The first reboots alone, or with the second, and those two
+//! can return to old copies. The third may be silent in a poll, may hold a lost history, and may commit with the second.
+//! Any replica, or the directory, may propose an incarnation. Each later step of that proposal can happen at any time or
+//! never, which covers crashes and pauses.
 
 use std::collections::BTreeMap;
 
-use restow_types::directory::{HistoryDifference, Incarnation, IncarnationLists, TableBranch};
+use restow_types::directory::{HistoryDifference, Incarnation, IncarnationLists, Promise, TableBranch};
 use restow_types::{GroupId, LogPosition, NodeId, TableId};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const TABLE: TableId = TableId(0);
 const NODE_COUNT: usize = 3;
-const REBOOTED_NODES: [usize; 2] = [0, 1];
-const MAX_COMMIT_COUNT: u8 = 2;
-const MAX_INCARNATION_COUNT: u8 = 2;
+const ROLLED_BACK_NODES: [usize; 2] = [0, 1];
+const NO_LOSS: &str = "the newer history is neither replaced nor quarantined";
+const NO_SPLIT: &str = "without a rollback, any two nodes connect without the help of others";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Bug {
     NoHandshake,
+    /// A replica stores its local incarnation right after its poll.
+    NoLocalPromises,
+    /// The directory commits its incarnation without promises.
+    NoDirectoryPromises,
+    /// A replica that has promised votes again if its peers confirm its log.
+    BreakPromise,
+    /// A replica promises an incarnation that does not follow its latest one.
+    IgnorePreviousId,
     /// The directory's incarnation applies although a local one has followed its poll.
     KeepLateIncarnation,
-    /// Of two lists, the one with the lower id wins.
+    /// Of two lists that no promise orders, the one with the lower id wins.
     OrderById,
 }
 
@@ -30,9 +39,20 @@ struct Node {
     /// The ids of its commits.
     log: Vec<u8>,
     lists: IncarnationLists,
+    promise: Option<Promise>,
     /// The runs that its disk has seen, the current one last.
     run_ids: Vec<u64>,
     is_non_voting: bool,
+}
+
+/// An incarnation that has been polled, and is not stored yet.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Proposal {
+    incarnation: Incarnation,
+    known: IncarnationLists,
+    /// The replica that stores it, unless the directory does.
+    replica: Option<usize>,
+    has_promised: [bool; NODE_COUNT],
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -40,37 +60,81 @@ struct State {
     nodes: [Node; NODE_COUNT],
     old_disks: Option<Vec<Node>>,
     directory: Vec<Incarnation>,
-    /// Polled, and not committed yet.
-    proposal: Option<Incarnation>,
+    proposals: Vec<Proposal>,
     /// The log of the last commit, unless a rollback has followed it.
     newer_history: Vec<u8>,
     commit_count: u8,
     reboot_count: u8,
     incarnation_count: u8,
+    has_rolled_back: bool,
     has_lost_newer_history: bool,
     has_quarantined: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
-    Commit { leader: usize, follower: usize },
+    Commit {
+        leader: usize,
+        follower: usize,
+    },
     CopyDisks,
-    Reboot { is_rollback: bool },
-    Poll { node: usize, is_local: bool, is_third_silent: bool },
-    CommitProposal,
+    Reboot {
+        node_count: usize,
+    },
+    RollBack,
+    Poll {
+        node: usize,
+        is_local: bool,
+        is_third_silent: bool,
+    },
+    Promise {
+        proposal: usize,
+        node: usize,
+    },
+    Store {
+        proposal: usize,
+    },
     ReadDirectory(usize),
-    Connect { node: usize, peer: usize },
+    Connect {
+        node: usize,
+        peer: usize,
+    },
+    /// The latest incarnation covers the replica.
     Vote(usize),
+    /// Both peers answer the replica and are voting, so it needs no incarnation.
+    Confirm(usize),
 }
 
+#[derive(Clone, Copy)]
 struct LocalIncarnationModel {
     bug: Option<Bug>,
+    has_rollbacks: bool,
     max_reboot_count: u8,
+    max_commit_count: u8,
+    max_incarnation_count: u8,
 }
+
+const CRASHES: LocalIncarnationModel = LocalIncarnationModel {
+    bug: None,
+    has_rollbacks: false,
+    max_reboot_count: 1,
+    max_commit_count: 2,
+    max_incarnation_count: 2,
+};
+const ROLLBACKS: LocalIncarnationModel = LocalIncarnationModel { has_rollbacks: true, ..CRASHES };
 
 impl State {
     fn list_runs(&self, nodes: &[usize]) -> BTreeMap<NodeId, u64> {
         nodes.iter().map(|node| (NodeId(*node as u32), *self.nodes[*node].run_ids.last().unwrap())).collect()
+    }
+
+    fn reboot_nodes(&mut self, node_count: usize) {
+        self.reboot_count += 1;
+        for node in &mut self.nodes[..node_count] {
+            node.run_ids.push(self.reboot_count.into());
+            node.is_non_voting = true;
+        }
+        self.proposals.retain(|proposal| proposal.replica.is_none_or(|replica| replica >= node_count));
     }
 
     /// Quarantines as `BranchLimits` of the node does.
@@ -85,17 +149,28 @@ impl State {
         let own = difference.own.iter().filter(|_| !missed.is_empty());
         let limit = own.chain(missed.iter().copied()).map(|it| it.tables[&TABLE].position.index).min();
         if limit.is_some_and(|limit| node.log.len() as u64 > limit) {
-            self.has_lost_newer_history |= !self.newer_history.is_empty() && node.log == self.newer_history;
+            self.has_lost_newer_history |=
+                !self.has_rolled_back || (!self.newer_history.is_empty() && node.log == self.newer_history);
             self.has_quarantined = true;
             node.log.clear();
         }
+        node.promise.take_if(|promise| lists.fulfills_promise(TABLE, promise));
         node.lists = lists;
+    }
+
+    fn can_connect(&self, first: usize, second: usize) -> bool {
+        let mut lists = [first, second].map(|node| self.nodes[node].lists.clone());
+        for _ in 0..2 {
+            lists = [0, 1].map(|index| lists[index].merge_lists(&lists[1 - index], |_, _| false));
+        }
+        lists[0].compute_id() == lists[1].compute_id()
     }
 }
 
 impl LocalIncarnationModel {
     fn is_connected(&self, state: &State, first: usize, second: usize) -> bool {
         self.bug == Some(Bug::NoHandshake)
+            || state.nodes[first].lists == state.nodes[second].lists
             || state.nodes[first].lists.compute_id() == state.nodes[second].lists.compute_id()
     }
 
@@ -111,31 +186,80 @@ impl LocalIncarnationModel {
         let is_allowed = |other: &usize| {
             self.is_connected(state, node, *other) && state.nodes[*other].log.len() <= log.len()
         };
-        (is_non_voting && participants.iter().all(is_allowed) && !lists.covers_runs(TABLE, &runs))
+        let promises = participants.iter().filter_map(|node| state.nodes[*node].promise.as_ref());
+        let superseded_ids = Vec::from_iter(promises.flat_map(|promise| promise.ids.iter().copied()));
+        let is_covered = superseded_ids.is_empty() && lists.covers_runs(TABLE, &runs);
+        (is_non_voting && participants.contains(&node) && participants.iter().all(is_allowed) && !is_covered)
             .then_some(())?;
         state.incarnation_count += 1;
-        let is_late = !is_local && self.bug == Some(Bug::KeepLateIncarnation);
         let branch = TableBranch {
             position: LogPosition { term: 1, index: log.len() as u64 },
-            local_count: if is_late { usize::MAX } else { lists.count_local(TABLE) },
+            previous_id: lists.get_latest_id(TABLE),
             ..TableBranch::default()
         };
-        let mut incarnation = Incarnation {
+        let incarnation = Incarnation {
             // `Bug::OrderById` thus prefers the earlier one.
-            id: [5, 7][usize::from(state.incarnation_count) - 1],
+            id: 4 + u64::from(state.incarnation_count),
             participants: runs,
             tables: [(TABLE, branch)].into(),
+            superseded_ids: [(TABLE, superseded_ids.into_iter().collect())].into(),
             ..Incarnation::default()
         };
-        if is_local {
-            incarnation.local_replicas.insert(TABLE, incarnation.participants.keys().copied().collect());
-            state.nodes[node].lists = lists.with_local_incarnation(&incarnation);
-        } else {
-            // The directory's rounds do not overlap.
-            (state.proposal.is_none() && lists.directory == state.directory).then_some(())?;
-            state.proposal = Some(incarnation);
+        let skipping_bug = if is_local { Bug::NoLocalPromises } else { Bug::NoDirectoryPromises };
+        let has_promised = [self.bug == Some(skipping_bug); NODE_COUNT];
+        state.proposals.push(Proposal {
+            incarnation,
+            known: lists,
+            replica: is_local.then_some(node),
+            has_promised,
+        });
+        Some(())
+    }
+
+    fn promise_incarnation(&self, state: &mut State, proposal: usize, index: usize) -> Option<()> {
+        let Proposal { incarnation, has_promised, .. } = &mut state.proposals[proposal];
+        let node = &mut state.nodes[index];
+        let mut promise = incarnation.create_promise(TABLE);
+        if self.bug == Some(Bug::IgnorePreviousId) {
+            promise.previous_id = node.lists.get_latest_id(TABLE);
+        }
+        let is_asked = !has_promised[index] && incarnation.participants.contains_key(&NodeId(index as u32));
+        (is_asked && node.lists.allows_promise(TABLE, node.promise.as_ref(), &promise)).then_some(())?;
+        node.promise = Some(promise);
+        node.is_non_voting = true;
+        has_promised[index] = node.log.len() as u64 <= incarnation.tables[&TABLE].position.index;
+        Some(())
+    }
+
+    fn store_proposal(&self, state: &mut State, proposal: usize) -> Option<()> {
+        let Proposal { incarnation, known, replica, has_promised } = state.proposals.remove(proposal);
+        (has_promised.iter().filter(|it| **it).count() > NODE_COUNT / 2).then_some(())?;
+        match replica {
+            Some(node) => self.merge_lists(state, node, &known.with_local_incarnation(&incarnation)),
+            None if known.directory == state.directory => state.directory.push(incarnation),
+            None => {}
         }
         Some(())
+    }
+
+    fn merge_lists(&self, state: &mut State, node: usize, other: &IncarnationLists) {
+        let own = &state.nodes[node].lists;
+        let has_incarnation = |holder: NodeId, id: (GroupId, u64)| match self.bug {
+            Some(Bug::OrderById) => own.iter_table(TABLE).all(|it| id.1 < it.id),
+            _ => own.list_first_missed_ids(&state.nodes[holder.0 as usize].lists).contains(&id),
+        };
+        let lists = own.merge_lists(other, has_incarnation);
+        state.adopt_lists(node, lists);
+    }
+
+    fn read_directory(&self, state: &mut State, node: usize) {
+        let own = &state.nodes[node].lists;
+        let mut directory = state.directory.clone();
+        if let Some(last) = directory.last_mut().filter(|_| self.bug == Some(Bug::KeepLateIncarnation)) {
+            last.is_forced = true;
+        }
+        let lists = own.with_directory_list(directory);
+        state.adopt_lists(node, lists);
     }
 }
 
@@ -149,17 +273,29 @@ impl Model for LocalIncarnationModel {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        actions.extend([Action::CopyDisks, Action::CommitProposal]);
-        actions.extend([false, true].map(|is_rollback| Action::Reboot { is_rollback }));
-        for node in 0..NODE_COUNT {
-            actions.extend([Action::ReadDirectory(node), Action::Vote(node)]);
+        if state.reboot_count < self.max_reboot_count {
+            actions.extend([1, 2].map(|node_count| Action::Reboot { node_count }));
+            let action = if state.old_disks.is_some() { Action::RollBack } else { Action::CopyDisks };
+            actions.extend(self.has_rollbacks.then_some(action));
+        }
+        for proposal in 0..state.proposals.len() {
+            actions.push(Action::Store { proposal });
+            actions.extend((0..NODE_COUNT).map(|node| Action::Promise { proposal, node }));
+        }
+        for (node, Node { lists, is_non_voting, .. }) in state.nodes.iter().enumerate() {
+            actions.extend(
+                (lists.directory.len() < state.directory.len()).then_some(Action::ReadDirectory(node)),
+            );
             for peer in (0..NODE_COUNT).filter(|peer| *peer != node) {
-                actions.extend([
-                    Action::Connect { node, peer },
-                    Action::Commit { leader: node, follower: peer },
-                ]);
+                actions.extend((*lists != state.nodes[peer].lists).then_some(Action::Connect { node, peer }));
+                let may_commit = !is_non_voting && state.commit_count < self.max_commit_count;
+                actions.extend(may_commit.then_some(Action::Commit { leader: node, follower: peer }));
             }
-            for variant in (0..4).filter(|_| state.incarnation_count < MAX_INCARNATION_COUNT) {
+            if !is_non_voting {
+                continue;
+            }
+            actions.extend([Action::Vote(node), Action::Confirm(node)]);
+            for variant in (0..4).filter(|_| state.incarnation_count < self.max_incarnation_count) {
                 actions.push(Action::Poll {
                     node,
                     is_local: variant & 1 == 1,
@@ -174,11 +310,10 @@ impl Model for LocalIncarnationModel {
         match action {
             Action::Commit { leader, follower } => {
                 let [source, target] = [leader, follower].map(|node| &old.nodes[node]);
-                let is_allowed = !source.is_non_voting
-                    && !target.is_non_voting
+                (!target.is_non_voting
                     && self.is_connected(old, leader, follower)
-                    && source.log.len() >= target.log.len();
-                (is_allowed && old.commit_count < MAX_COMMIT_COUNT).then_some(())?;
+                    && source.log.len() >= target.log.len())
+                .then_some(())?;
                 state.has_lost_newer_history |= !source.log.starts_with(&old.newer_history);
                 state.commit_count += 1;
                 state.newer_history = [&source.log[..], &[state.commit_count]].concat();
@@ -186,19 +321,15 @@ impl Model for LocalIncarnationModel {
                     state.nodes[node].log = state.newer_history.clone();
                 }
             }
-            Action::CopyDisks if old.old_disks.is_none() => {
-                state.old_disks = Some(REBOOTED_NODES.map(|node| old.nodes[node].clone()).into())
+            Action::CopyDisks => {
+                state.old_disks = Some(ROLLED_BACK_NODES.map(|node| old.nodes[node].clone()).into())
             }
-            Action::Reboot { is_rollback } if old.reboot_count < self.max_reboot_count => {
-                state.reboot_count += 1;
-                for node in REBOOTED_NODES {
-                    if is_rollback {
-                        state.nodes[node] = old.old_disks.as_ref()?[node].clone();
-                        state.newer_history.clear();
-                    }
-                    state.nodes[node].run_ids.push(state.reboot_count.into());
-                    state.nodes[node].is_non_voting = true;
-                }
+            Action::Reboot { node_count } => state.reboot_nodes(node_count),
+            Action::RollBack => {
+                state.nodes[..ROLLED_BACK_NODES.len()].clone_from_slice(old.old_disks.as_ref()?);
+                state.newer_history.clear();
+                state.has_rolled_back = true;
+                state.reboot_nodes(ROLLED_BACK_NODES.len());
             }
             Action::Poll { node, is_local, is_third_silent } => self.poll_nodes(
                 &mut state,
@@ -206,35 +337,56 @@ impl Model for LocalIncarnationModel {
                 is_local,
                 &[0, 1, 2][..NODE_COUNT - usize::from(is_third_silent)],
             )?,
-            Action::CommitProposal => state.directory.push(state.proposal.take()?),
-            Action::ReadDirectory(node) => {
-                state.adopt_lists(node, old.nodes[node].lists.with_directory_list(old.directory.clone()))
-            }
-            Action::Connect { node, peer } => {
-                let [own, other] = [node, peer].map(|node| &old.nodes[node].lists);
-                let has_incarnation = |holder: NodeId, id: (GroupId, u64)| match self.bug {
-                    Some(Bug::OrderById) => own.iter_table(TABLE).all(|it| id.1 < it.id),
-                    _ => own.list_first_missed_ids(&old.nodes[holder.0 as usize].lists).contains(&id),
-                };
-                state.adopt_lists(node, own.merge_lists(other, has_incarnation));
-            }
+            Action::Promise { proposal, node } => self.promise_incarnation(&mut state, proposal, node)?,
+            Action::Store { proposal } => self.store_proposal(&mut state, proposal)?,
+            Action::ReadDirectory(node) => self.read_directory(&mut state, node),
+            Action::Connect { node, peer } => self.merge_lists(&mut state, node, &old.nodes[peer].lists),
             Action::Vote(node) => {
                 let latest = old.nodes[node].lists.iter_table(TABLE).next_back()?;
                 let participants = Vec::from_iter(latest.participants.keys().map(|node| node.0 as usize));
-                latest.covers_runs(&old.list_runs(&participants)).then_some(())?;
+                (old.nodes[node].promise.is_none() && latest.covers_runs(&old.list_runs(&participants)))
+                    .then_some(())?;
                 state.nodes[node].is_non_voting = false;
             }
-            _ => return None,
+            Action::Confirm(node) => {
+                let is_confirming = |peer: usize| {
+                    peer == node || (!old.nodes[peer].is_non_voting && self.is_connected(old, node, peer))
+                };
+                let is_free = old.nodes[node].promise.is_none() || self.bug == Some(Bug::BreakPromise);
+                (is_free && (0..NODE_COUNT).all(is_confirming)).then_some(())?;
+                state.nodes[node].log =
+                    old.nodes.iter().map(|node| &node.log).max_by_key(|log| log.len())?.clone();
+                state.nodes[node].is_non_voting = false;
+            }
         }
+        // Only a later rollback reads them.
+        state.old_disks.take_if(|_| state.reboot_count == self.max_reboot_count);
         Some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::always("the newer history is neither replaced nor quarantined", |_, state: &State| {
-                !state.has_lost_newer_history
+        let mut properties = vec![
+            Property::always(NO_LOSS, |_, state: &State| !state.has_lost_newer_history),
+            Property::always(NO_SPLIT, |_, state: &State| {
+                let can_connect = |(first, second): (usize, usize)| {
+                    state.nodes[first].lists == state.nodes[second].lists || state.can_connect(first, second)
+                };
+                state.has_rolled_back || [(0, 1), (0, 2), (1, 2)].into_iter().all(can_connect)
             }),
             Property::sometimes(
+                "the log commits while a replica has a superseded incarnation",
+                |_, state: &State| {
+                    let [first, second, third] = &state.nodes;
+                    let is_newer =
+                        |it: &Incarnation| first.lists.get_latest_id(TABLE).is_some_and(|id| it.id > id);
+                    second.lists.iter_table(TABLE).next().is_some_and(|it| {
+                        is_newer(it) && third.log.len() as u64 > it.tables[&TABLE].position.index
+                    })
+                },
+            ),
+        ];
+        if self.has_rollbacks {
+            properties.push(Property::sometimes(
                 "a node joins a history that began without the directory",
                 |_, state: &State| {
                     state.has_quarantined
@@ -242,36 +394,78 @@ impl Model for LocalIncarnationModel {
                         && !state.newer_history.is_empty()
                         && state.nodes[2].log == state.newer_history
                 },
-            ),
-        ]
+            ));
+        }
+        properties
     }
 }
 
-fn check_model(max_reboot_count: u8) {
-    let checker = LocalIncarnationModel { bug: None, max_reboot_count }.checker().spawn_bfs().join();
+fn check_model(model: LocalIncarnationModel, thread_count: usize) {
+    let checker = model.checker().threads(thread_count).spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
 
 #[test]
 fn a_log_continues_safely_with_and_without_the_directory() {
-    check_model(1);
+    check_model(ROLLBACKS, 2);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn a_log_continues_safely_after_two_reboots() {
-    check_model(2);
+    check_model(LocalIncarnationModel { max_reboot_count: 2, ..ROLLBACKS }, 4);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_log_continues_safely_after_three_proposals() {
+    check_model(LocalIncarnationModel { max_incarnation_count: 3, max_commit_count: 1, ..CRASHES }, 4);
 }
 
 #[test]
 fn each_rule_of_local_incarnations_is_needed() {
-    for bug in [Bug::NoHandshake, Bug::KeepLateIncarnation, Bug::OrderById] {
-        let checker = LocalIncarnationModel { bug: Some(bug), max_reboot_count: 2 }.checker();
-        let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
-        assert!(
-            checker.discovery("the newer history is neither replaced nor quarantined").is_some(),
-            "{bug:?}"
-        );
+    for (bug, model, property) in [
+        (Bug::NoLocalPromises, CRASHES, NO_LOSS),
+        (Bug::NoLocalPromises, CRASHES, NO_SPLIT),
+        (Bug::NoDirectoryPromises, CRASHES, NO_LOSS),
+        (Bug::BreakPromise, CRASHES, NO_LOSS),
+        (Bug::IgnorePreviousId, CRASHES, NO_SPLIT),
+        (Bug::KeepLateIncarnation, CRASHES, NO_SPLIT),
+        (Bug::NoHandshake, ROLLBACKS, NO_LOSS),
+    ] {
+        let checker = LocalIncarnationModel { bug: Some(bug), ..model }.checker();
+        let checker = checker.finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
+        let path = checker.discovery(property).unwrap_or_else(|| panic!("{bug:?} keeps: {property}"));
+        println!("{bug:?}, {} states: {:?}", checker.unique_state_count(), path.into_actions());
+    }
+}
+
+/// A search takes minutes to reach this depth.
+#[test]
+fn the_common_participants_decide_between_two_incarnations_if_a_rollback_has_lost_the_promises() {
+    let continue_log = |is_third_silent| {
+        [
+            Action::Poll { node: 0, is_local: true, is_third_silent },
+            Action::Promise { proposal: 0, node: 0 },
+            Action::Promise { proposal: 0, node: 1 },
+            Action::Store { proposal: 0 },
+            Action::Vote(0),
+        ]
+    };
+    let actions = [
+        &[Action::CopyDisks, Action::Reboot { node_count: 2 }][..],
+        &continue_log(false),
+        &[Action::Connect { node: 2, peer: 0 }, Action::Commit { leader: 0, follower: 2 }, Action::RollBack],
+        &continue_log(true),
+        &[Action::Connect { node: 1, peer: 0 }, Action::Vote(1), Action::Commit { leader: 0, follower: 1 }],
+        &[0, 1].map(|node| Action::Connect { node, peer: 2 }),
+        &[Action::Commit { leader: 2, follower: 0 }],
+    ];
+    for bug in [None, Some(Bug::OrderById)] {
+        let model = LocalIncarnationModel { bug, max_reboot_count: 2, ..ROLLBACKS };
+        let take_step = |state: State, action| model.next_state(&state, action).unwrap_or(state);
+        let state = actions.concat().into_iter().fold(model.init_states().remove(0), take_step);
+        assert_eq!(state.has_lost_newer_history, bug.is_some());
     }
 }

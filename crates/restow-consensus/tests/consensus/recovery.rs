@@ -265,7 +265,11 @@ async fn a_log_that_is_told_of_a_lost_commit_stops_even_after_a_checkpoint() {
         copy_directory(&cluster.get_path("backup"), &cluster.get_path(0)).unwrap();
         let options = GroupOptions { needs_incarnation: true, ..cluster.get_options(GROUP) };
         let group = cluster.start_node_with(0, options).await.group;
-        let reason = NonVotingReason::AwaitingIncarnation { last: kept_position, replicas: vec![NodeId(0)] };
+        let reason = NonVotingReason::AwaitingIncarnation {
+            last: kept_position,
+            replicas: vec![NodeId(0)],
+            voter_sets: vec![[NodeId(0)].into()],
+        };
         wait_until("the log waits", || group.get_status().non_voting_reason.as_ref() == Some(&reason)).await;
         group.report_observation(position);
         group.confirm_incarnation();

@@ -8,7 +8,6 @@ mod views;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::{join_all, try_join_all};
 use parking_lot::RwLock;
@@ -26,12 +25,12 @@ use restow_state::directory::{
     AssignmentPage, BackgroundIntervals, CONTAINER_REPLICA_COUNT, ChangeStep, DirectoryCommand,
     DirectoryState, NodeHealth, NodeInfo, NodeState, Placement, RequestId, TableEntry, get_replica_count,
 };
-use restow_types::{ContainerKey, Error, GroupId, Lineage, NodeId, Result};
+use restow_types::{ContainerKey, Error, GroupId, Lineage, LogPosition, NodeId, Result};
 use tokio::sync::watch;
 
 use self::table_names::RenewalTimes;
 use crate::Node;
-use crate::history::{ContinuationQueue, continue_directory};
+use crate::history::{ContinuationQueue, PreparedIncarnations, continue_directory};
 use crate::process::data_directory::FOUNDER_MISMATCH_MESSAGE;
 use crate::repair::{Coordinator, probe_nodes};
 use crate::replicas::replicated::{Replicated, ReplicatedState};
@@ -45,6 +44,10 @@ impl ReplicatedState for DirectoryState {
 
     fn apply_command(&mut self, command: DirectoryCommand) -> Result<()> {
         self.apply(command)
+    }
+
+    fn record_position(&mut self, position: LogPosition) {
+        self.record_command_position(position);
     }
 }
 
@@ -65,8 +68,7 @@ pub struct DirectoryService {
     pub(crate) renewal_times: RenewalTimes,
     /// The version of the renames that every responsive node has applied. It is locked while the nodes are asked.
     applied_rename_version: tokio::sync::Mutex<u64>,
-    /// Whether the replica votes in an incarnation that has yet to commit.
-    is_awaiting_incarnation: AtomicBool,
+    pub(crate) prepared_incarnations: Arc<PreparedIncarnations>,
     pub(crate) continuations: ContinuationQueue,
 }
 
@@ -78,14 +80,17 @@ impl DirectoryService {
             health: watch::Sender::default(),
             renewal_times: Arc::default(),
             applied_rename_version: Default::default(),
-            is_awaiting_incarnation: AtomicBool::new(false),
+            prepared_incarnations: Arc::default(),
             continuations: ContinuationQueue::default(),
         })
     }
 
     pub async fn open_replica(self: &Arc<Self>, options: GroupOptions) -> Result<GroupHandle> {
         let initial_state = DirectoryState::new(self.node.config.cluster.iter_founders().map(describe_node));
-        let replica = Arc::new(Replicated::open(&self.node.consensus, options, initial_state).await?);
+        let replica = Replicated::open(&self.node.consensus, options, initial_state).await?;
+        let replica = Arc::new(
+            replica.with_prerequisite(Arc::clone(&self.prepared_incarnations).create_prerequisite()),
+        );
         *self.replica.write() = Some(Arc::clone(&replica));
         tokio::spawn(continue_directory(Arc::clone(self), Arc::clone(&replica)));
         let group = replica.get_group();
@@ -102,18 +107,15 @@ impl DirectoryService {
         self.node.consensus.remove_group(GroupId::Directory).await
     }
 
-    pub(crate) fn set_awaiting_incarnation(&self, is_awaiting: bool) {
-        self.is_awaiting_incarnation.store(is_awaiting, Ordering::Release);
-    }
-
     /// Returns the replica if it may serve requests.
     pub(crate) fn get_replica(&self) -> Result<Arc<Replicated<DirectoryState>>> {
-        if self.is_awaiting_incarnation.load(Ordering::Acquire) {
+        let replica = self.get_open_replica()?;
+        if replica.read_applied(|state| self.is_awaiting_incarnation(state)) {
             return Err(Error::unavailable(
                 "the directory has restarted, and has yet to commit its incarnation",
             ));
         }
-        self.get_open_replica()
+        Ok(replica)
     }
 
     pub(crate) fn get_open_replica(&self) -> Result<Arc<Replicated<DirectoryState>>> {

@@ -15,6 +15,7 @@ impl DirectoryService {
         router.register(self, Self::list_placements);
         router.register(self, Self::mark_nodes_lost);
         router.register(self, Self::confirm_table);
+        router.register(self, Self::prepare_incarnation);
         router.register(self, Self::add_incarnation);
         router.register(self, Self::continue_table_log);
     }

@@ -15,6 +15,7 @@ impl ReplicaManager {
         self: Arc<Self>,
         request: ReadKnownCommits,
     ) -> Result<NodeKnowledge> {
+        let promises = self.node.history.list_promises(&request.logs);
         // Otherwise the nodes mostly notice that loss and stop, so that no client can observe it.
         if restow_types::InjectedBug::AcknowledgeBeforeSync.is_active() {
             let run_id = self.node.history.run_id;
@@ -22,6 +23,7 @@ impl ReplicaManager {
                 run_id,
                 logs: BTreeMap::new(),
                 directory_versions: Default::default(),
+                promises,
             });
         }
         let mut logs = self.describe_logs(request.logs).await?;
@@ -30,6 +32,7 @@ impl ReplicaManager {
             run_id: self.node.history.run_id,
             logs,
             directory_versions: self.get_directory_versions(),
+            promises,
         })
     }
 

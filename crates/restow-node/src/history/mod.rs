@@ -2,6 +2,8 @@
 //!
 //! 1. A log that continues without proof that it has every commit first asks the nodes, and commits an incarnation with
 //!    its branch position and the nodes that have answered (`continuation`). A table's log needs no directory for that.
+//!    A quorum of its replicas first promises to commit nothing without that incarnation (`promises`). The directory
+//!    accepts its own only as the first command after the branch (`directory_incarnations`).
 //! 2. Nodes with different lists of incarnations exchange nothing but those lists (`restow_protocol::HistoryFence`).
 //! 3. A node that took no part in an incarnation compares what it knows (`knowledge`) with the branch before it adopts
 //!    the list. If it is past the branch, it first restarts without those replicas (`quarantine`).
@@ -10,9 +12,12 @@
 //! The new list is durable before the node connects under it, and the decision to quarantine before any file moves.
 
 mod continuation;
+mod directory_incarnations;
 mod export;
 mod knowledge;
 mod known_commits;
+mod poll;
+mod promises;
 mod quarantine;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,13 +31,13 @@ use restow_consensus::Consensus;
 use restow_protocol::messages::history::AdoptIncarnations;
 use restow_protocol::{ClusterConfig, HistoryFence, Router, read_checksummed_file, write_checksummed_file};
 use restow_state::table::{RecoveryCommand, TableCommand, TableState};
-use restow_types::directory::{HistoryDifference, Incarnation, IncarnationLists};
+use restow_types::directory::{HistoryDifference, Incarnation, IncarnationLists, Promise};
 use restow_types::{Error, ErrorKind, GroupId, Lineage, NodeId, Record, Result, TableId};
 use serde::{Deserialize, Serialize};
 
-pub use self::continuation::{
-    ContinuationQueue, add_incarnation, continue_directory, continue_table_log, create_forced_incarnation,
-    spread_incarnations,
+pub use self::continuation::{ContinuationQueue, continue_table_log};
+pub use self::directory_incarnations::{
+    PreparedIncarnations, add_incarnation, continue_directory, create_forced_incarnation, spread_incarnations,
 };
 pub use self::export::{QuarantinedContainer, read_quarantine};
 pub use self::known_commits::KnownCommits;
@@ -54,6 +59,8 @@ struct StoredHistory {
     /// The latest runs of the node on this disk.
     run_ids: Vec<u64>,
     pending_quarantine: Option<PendingQuarantine>,
+    /// Those that `incarnations` do not fulfill.
+    promises: BTreeMap<TableId, Promise>,
 }
 
 impl Record for StoredHistory {
@@ -81,8 +88,10 @@ pub struct History {
     /// Identifies this run of the node's process.
     pub run_id: u64,
     path: PathBuf,
-    /// Locked while a list is adopted.
+    /// Locked while a list is adopted, and while a replica promises or is released.
     stored: tokio::sync::Mutex<StoredHistory>,
+    /// A copy of the stored ones, whose readers do not wait for the disk.
+    promises: Mutex<BTreeMap<TableId, Promise>>,
     /// For each peer with a history that is not known to be older or newer: the first own incarnation of each of its
     /// lists, and when it last connected.
     conflicts: Mutex<BTreeMap<NodeId, Conflict>>,
@@ -109,6 +118,7 @@ impl History {
             fence: HistoryFence::new(node, stored.incarnations.clone(), config.cluster.nodes.len() > 1),
             run_id,
             path,
+            promises: stored.promises.clone().into(),
             stored: stored.into(),
             conflicts: Mutex::default(),
             local_continuations: ContinuationQueue::default(),
@@ -136,6 +146,7 @@ impl History {
     async fn store_history(&self, stored: &mut StoredHistory, changed: StoredHistory) -> Result<()> {
         let path = self.path.clone();
         *stored = run_blocking(move || write_checksummed_file(&path, &changed).map(|()| changed)).await?;
+        self.promises.lock().clone_from(&stored.promises);
         Ok(())
     }
 
@@ -144,8 +155,14 @@ impl History {
         stored: &mut StoredHistory,
         incarnations: IncarnationLists,
     ) -> Result<()> {
-        let changed =
-            StoredHistory { incarnations, run_ids: stored.run_ids.clone(), pending_quarantine: None };
+        let mut promises = stored.promises.clone();
+        promises.retain(|table, promise| !incarnations.fulfills_promise(*table, promise));
+        let changed = StoredHistory {
+            incarnations,
+            run_ids: stored.run_ids.clone(),
+            pending_quarantine: None,
+            promises,
+        };
         self.store_history(stored, changed).await?;
         self.conflicts.lock().clear();
         self.fence.set_incarnations(Arc::new(stored.incarnations.clone()));
@@ -219,6 +236,7 @@ impl ReplicaManager {
             manager.adopt_incarnations(IncarnationSource::Directory(request.incarnations)).await
         });
         router.register(self, Self::read_known_commits);
+        router.register(self, Self::promise_incarnation);
     }
 
     /// Adopts the lists of `source` that extend this node's, or are a peer's newer history. The end of the caller's
@@ -228,6 +246,7 @@ impl ReplicaManager {
             let history = &self.node.history;
             let mut stored = history.stored.lock().await;
             let known = history.fence.get_incarnations();
+            let is_local = matches!(source, IncarnationSource::Peer(peer, _) if peer == self.node.id);
             let incarnations = match source {
                 IncarnationSource::Directory(list)
                     if HistoryDifference::new(&known.directory, &list).own.is_empty() =>
@@ -239,6 +258,12 @@ impl ReplicaManager {
             };
             if incarnations.compute_id() == known.compute_id() {
                 return Ok(());
+            }
+            if is_local && restow_types::is_incarnation_crash_enabled() {
+                history
+                    .store_history(&mut stored.clone(), StoredHistory { incarnations, ..stored.clone() })
+                    .await?;
+                std::process::exit(1);
             }
             let limits = BranchLimits::new(&known, &incarnations, self.node.id, &stored.run_ids);
             let result = self.join_history(&mut stored, incarnations, &limits).await;

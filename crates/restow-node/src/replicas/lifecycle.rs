@@ -104,10 +104,6 @@ impl ReplicaManager {
             }
             Err(_) => (self.open_replica(record).await?, Arc::default()),
         };
-        // A log must follow a new member even if the directory, which has its placement, is down.
-        if record.assignment.group.is_container() {
-            group.set_holders(placement.list_holders());
-        }
         let _ = replica.send_replace(Ok(OpenReplica {
             group,
             placement_version: placement.version,
@@ -196,6 +192,7 @@ impl ReplicaManager {
             GroupId::Table(_) => true,
             GroupId::Container(_) => false,
         };
+        options.has_promise = matches!(group, GroupId::Table(table) if self.node.history.has_promise(*table));
         // The marker does not cover a container's file.
         options.has_current_disk = !group.is_container()
             && self.node.consensus.get_log_marker().is_some_and(|marker| marker.was_disk_current());
@@ -218,7 +215,10 @@ impl ReplicaManager {
         match group {
             // Its record stays, so that a founder does not create the directory again.
             GroupId::Directory => return self.directory.remove_replica().await,
-            GroupId::Table(table) => self.table_logs.remove_replica(table).await?,
+            GroupId::Table(table) => {
+                self.table_logs.remove_replica(table).await?;
+                self.node.history.forget_promise(table).await?;
+            }
             GroupId::Container(key) => self.containers.remove_replica(key).await?,
         }
         ReplicaRecord::remove(group, &self.record_directory).await

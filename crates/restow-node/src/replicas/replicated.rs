@@ -22,6 +22,9 @@ pub trait ReplicatedState: Record + Clone + Send + Sync + 'static {
     type Output: Send + 'static;
 
     fn apply_command(&mut self, command: Self::Command) -> Result<Self::Output>;
+
+    /// Follows each [`Self::apply_command`].
+    fn record_position(&mut self, _position: LogPosition) {}
 }
 
 /// The files that commands and snapshots name. A check that fails starts a copy of the missing ones; see
@@ -153,7 +156,10 @@ impl<S: ReplicatedState> StateMachine for Applier<S> {
         let command = decode_or_exit(position, command);
         *self.applied_position.lock() = position;
         let mut output = None;
-        self.state.send_modify(|state| output = Some(state.apply_command(command)));
+        self.state.send_modify(|state| {
+            output = Some(state.apply_command(command));
+            state.record_position(position);
+        });
         output.expect("send_modify calls its argument")
     }
 

@@ -81,7 +81,7 @@ pub(super) async fn report_positions(node: &Node, log: &TableLog) -> Result<()> 
 /// Asks for an incarnation whenever the recovery gate needs one. Runs until the replica is removed.
 pub(super) async fn request_incarnations(node: &Node, log: &TableLog) -> Result<()> {
     let start_time = Instant::now();
-    let create_request = |last, replicas| {
+    let create_request = |last, replicas, voter_sets| {
         let mut awaited_observers = list_observers(node, log);
         if awaited_observers.len() < MIN_AWAITED_OBSERVER_COUNT
             || start_time.elapsed() >= node.config.repair_delay
@@ -90,7 +90,7 @@ pub(super) async fn request_incarnations(node: &Node, log: &TableLog) -> Result<
         }
         let (table, branch) =
             log.read_applied(|state| (state.get_snapshot().id, state.describe_branch(last)));
-        ContinueTableLog { table, branch, replicas, awaited_observers }
+        ContinueTableLog { table, branch, replicas, voter_sets, awaited_observers }
     };
     continue_table_log(node, log.get_group(), create_request).await
 }

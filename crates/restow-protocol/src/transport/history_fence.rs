@@ -2,10 +2,12 @@
 //!
 //! After authentication, both send the id of their lists. If those differ, both send their whole lists, each
 //! node adopts those of the other's that are newer, and both send their ids again. A connection ends when either node
-//! adopts an incarnation in which the other took no part, or a local one, which spreads only by these handshakes.
+//! adopts an incarnation. To spare a cold start most reconnections, it stays if both took part and that incarnation is
+//! forced, or is of tables without lists of their own. See [`HistoryFence::exclude_peers`] for the latter.
 //!
 //! Clients have no list. A node that has just started serves them once it has met a peer, or after a short wait.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
@@ -37,6 +39,8 @@ struct FenceState {
     is_isolated: bool,
     /// Counts the isolations, so that a connection notices one that has already ended.
     isolation_count: u64,
+    /// For some peers, the least length of the directory's list under which a connection must have been opened.
+    min_incarnation_counts: Arc<BTreeMap<NodeId, usize>>,
 }
 
 impl FenceState {
@@ -56,8 +60,12 @@ pub struct HistoryFence {
 
 impl HistoryFence {
     pub fn new(node: NodeId, incarnations: IncarnationLists, has_peers: bool) -> Arc<Self> {
-        let state =
-            FenceState { incarnations: Arc::new(incarnations), is_isolated: false, isolation_count: 0 };
+        let state = FenceState {
+            incarnations: Arc::new(incarnations),
+            is_isolated: false,
+            isolation_count: 0,
+            min_incarnation_counts: Arc::default(),
+        };
         Arc::new(Self {
             state: watch::Sender::new(state),
             reconciler: OnceLock::new(),
@@ -106,18 +114,35 @@ impl HistoryFence {
     pub fn set_incarnations(&self, incarnations: Arc<IncarnationLists>) {
         self.state.send_modify(|state| {
             let implied_lists = state.incarnations.with_directory_list(incarnations.directory.clone());
-            state.isolation_count += u64::from(implied_lists.compute_id() != incarnations.compute_id());
+            let has_new_own_list = implied_lists.compute_id() != incarnations.compute_id()
+                || state.incarnations.compare_tables(&incarnations).values().any(|it| !it.missed.is_empty());
+            state.isolation_count += u64::from(has_new_own_list);
             state.incarnations = incarnations;
             state.is_isolated = false;
+        });
+    }
+
+    /// Ends the connections to `peers` that are older than the first `incarnation_count` of the directory's list. A log
+    /// commits under an incarnation only once each participant has adopted it, or is excluded like this.
+    pub fn exclude_peers(&self, peers: &[NodeId], incarnation_count: usize) {
+        self.state.send_if_modified(|state| {
+            let is_new = |peer: &&NodeId| state.min_incarnation_counts.get(peer) < Some(&incarnation_count);
+            let counts = Vec::from_iter(peers.iter().filter(is_new).map(|peer| (*peer, incarnation_count)));
+            Arc::make_mut(&mut state.min_incarnation_counts).extend(counts.iter().copied());
+            !counts.is_empty()
         });
     }
 
     /// Returns once the connection that `peer` has opened at `admitted` must end.
     async fn wait_for_exclusion(self: Arc<Self>, peer: NodeId, admitted: FenceState) {
         let is_excluded = |state: &FenceState| {
-            let mut later = state.incarnations.directory.iter().skip(admitted.incarnations.directory.len());
+            let admitted_count = admitted.incarnations.directory.len();
+            let mut later = state.incarnations.directory.iter().skip(admitted_count);
             state.isolation_count != admitted.isolation_count
-                || later.any(|it| !it.participants.contains_key(&peer))
+                || state.min_incarnation_counts.get(&peer) > Some(&admitted_count)
+                || later.any(|it| {
+                    !it.participants.contains_key(&peer) || (it.directory.is_some() && !it.is_forced)
+                })
         };
         _ = self.state.subscribe().wait_for(is_excluded).await;
     }

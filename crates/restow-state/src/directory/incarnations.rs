@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use restow_types::{GroupId, NodeId};
+use restow_types::{LogPosition, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::{DirectoryState, DirectoryVersions, HistoryDifference, Incarnation};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StartIncarnation {
-    /// The list of the proposer's node, which is longer if the directory has lost entries.
+    /// The list of the proposer's node, which is longer if the directory has lost entries. An unforced incarnation is
+    /// void for each table that has had another one since.
     pub known: Vec<Incarnation>,
     /// The directory fills in [`DirectoryBranch::versions`](super::DirectoryBranch).
     pub incarnation: Incarnation,
@@ -25,26 +26,40 @@ impl DirectoryState {
         &self.incarnations
     }
 
-    /// Returns whether the latest incarnation of `log` makes another one needless for the replicas in `runs`.
-    pub fn has_incarnation_for(&self, log: GroupId, runs: &BTreeMap<NodeId, u64>) -> bool {
-        let has_branch = |incarnation: &&Incarnation| match log.get_table() {
-            Some(table) => incarnation.tables.contains_key(&table),
-            None => incarnation.directory.is_some(),
-        };
-        self.incarnations.iter().rfind(has_branch).is_some_and(|incarnation| incarnation.covers_runs(runs))
+    /// Called after each command.
+    pub fn record_command_position(&mut self, position: LogPosition) {
+        self.last_command_position = position;
+    }
+
+    /// Returns whether `command` would add its incarnation.
+    ///
+    /// An unforced one of the directory must be the first command after its branch. Otherwise the log has continued
+    /// without it, and the nodes that took no part would quarantine live commits.
+    pub fn accepts_incarnation(&self, command: &StartIncarnation) -> bool {
+        let incarnation = &command.incarnation;
+        let latest = self.incarnations.iter().rfind(|it| it.directory.is_some());
+        let is_late =
+            incarnation.directory.is_some_and(|branch| self.last_command_position > branch.position);
+        (incarnation.is_forced || !is_late)
+            && latest.is_none_or(|latest| !latest.covers_runs(&command.replica_runs))
+            && self.incarnations.iter().all(|other| other.id != incarnation.id)
     }
 
     /// Returns whether it has added an incarnation of the directory itself.
-    pub(super) fn start_incarnation(&mut self, command: StartIncarnation) -> bool {
-        let StartIncarnation { known, mut incarnation, replica_runs, copied_versions } = command;
-        if HistoryDifference::new(&self.incarnations, &known).own.is_empty() {
-            self.incarnations = known;
+    pub(super) fn start_incarnation(&mut self, mut command: StartIncarnation) -> bool {
+        let later = HistoryDifference::new(&self.incarnations, &command.known).own;
+        if later.is_empty() {
+            self.incarnations = std::mem::take(&mut command.known);
+        } else if !command.incarnation.is_forced {
+            command
+                .incarnation
+                .tables
+                .retain(|table, _| later.iter().all(|it| !it.tables.contains_key(table)));
         }
-        if self.has_incarnation_for(GroupId::Directory, &replica_runs)
-            || self.incarnations.iter().any(|other| other.id == incarnation.id)
-        {
+        if !self.accepts_incarnation(&command) {
             return false;
         }
+        let StartIncarnation { mut incarnation, copied_versions, .. } = command;
         if let Some(branch) = &mut incarnation.directory {
             branch.versions = DirectoryVersions {
                 tokens: self.tokens.get_version(),

@@ -64,6 +64,7 @@ impl From<DirectoryStateV2> for DirectoryState {
             requests: Default::default(),
             drop_token_versions: Default::default(),
             incarnations: Vec::new(),
+            last_command_position: Default::default(),
             views: Default::default(),
         }
     }
@@ -128,6 +129,7 @@ impl From<v1::DirectoryState> for DirectoryState {
             requests: Default::default(),
             drop_token_versions: Default::default(),
             incarnations: Vec::new(),
+            last_command_position: Default::default(),
             views: Default::default(),
         }
     }

@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use restow_types::{
-    ContainerId, ContainerKey, Error, GroupId, Lineage, NodeId, Result, TableId, TableSchema,
+    ContainerId, ContainerKey, Error, GroupId, Lineage, LogPosition, NodeId, Result, TableId, TableSchema,
 };
 
 pub use announcements::{Announcer, BackgroundIntervals};
@@ -145,6 +145,7 @@ pub struct DirectoryState {
     /// The token list's version before its first change after a drop, by the length of `dropped_tables` then.
     drop_token_versions: BTreeMap<usize, u64>,
     incarnations: Vec<Incarnation>,
+    last_command_position: LogPosition,
     /// By lowercase name.
     views: BTreeMap<String, ViewDefinition>,
 }
@@ -170,6 +171,7 @@ impl DirectoryState {
             requests: requests::RequestLog::default(),
             drop_token_versions: BTreeMap::new(),
             incarnations: Vec::new(),
+            last_command_position: LogPosition::default(),
             views: BTreeMap::new(),
         };
         state.set_placement(GroupId::Directory, Some(Placement::for_founders(state.nodes.keys().copied())));

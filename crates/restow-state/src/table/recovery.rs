@@ -130,7 +130,7 @@ impl TableState {
         let open_entry = self.snapshot.containers.iter().find(|entry| !entry.publication.is_sealed);
         let open_entry = open_entry.or(self.streams.pending_containers.front());
         TableBranch {
-            local_count: 0,
+            previous_id: None,
             position,
             max_epoch: witnesses.map(|it| get_epoch(it.fence_term.max(it.published.term))).max().unwrap_or(0),
             first_open_container: open_entry

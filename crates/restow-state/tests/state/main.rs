@@ -6,6 +6,7 @@ mod directory;
 mod early_seals;
 mod fixtures;
 mod global_indexes;
+mod incarnations;
 mod late_requests;
 mod limits;
 mod model;

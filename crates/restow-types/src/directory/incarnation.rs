@@ -24,8 +24,21 @@ pub struct Incarnation {
     pub lost_nodes: Vec<NodeId>,
     pub directory: Option<DirectoryBranch>,
     pub tables: BTreeMap<TableId, TableBranch>,
-    /// Empty unless it is **local**, which means started without the directory: the replicas that each table's log had.
-    pub local_replicas: BTreeMap<TableId, Vec<NodeId>>,
+    /// The incarnations that replicas of a table's log had promised when they were asked, if any. Those that are not
+    /// earlier in the table's list have had no commit, and never will.
+    pub superseded_ids: BTreeMap<TableId, BTreeSet<u64>>,
+}
+
+/// What a replica of a table's log stores before an incarnation exists: it acknowledges and votes for nothing until its
+/// node has that incarnation, or one that supersedes it.
+///
+/// An incarnation needs the promises of a quorum, so the log commits nothing past its branch without it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Promise {
+    /// The incarnation's id, and those that it supersedes.
+    pub ids: BTreeSet<u64>,
+    /// See [`TableBranch::previous_id`].
+    pub previous_id: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -64,8 +77,8 @@ pub struct TableBranch {
     pub max_epoch: u64,
     /// The containers with lower ids were sealed, so their rows are the same in every history.
     pub first_open_container: ContainerId,
-    /// How many local incarnations the table had before this one.
-    pub local_count: usize,
+    /// The table's latest incarnation before this one.
+    pub previous_id: Option<u64>,
 }
 
 impl Incarnation {
@@ -77,15 +90,14 @@ impl Incarnation {
         covered_count > 0 && covered_count + 1 >= runs.len()
     }
 
-    pub(super) fn is_local(&self) -> bool {
-        !self.local_replicas.is_empty()
+    pub fn create_promise(&self, table: TableId) -> Promise {
+        let superseded_ids = self.superseded_ids.get(&table).into_iter().flatten().copied();
+        let previous_id = self.tables.get(&table).and_then(|branch| branch.previous_id);
+        Promise { ids: superseded_ids.chain([self.id]).collect(), previous_id }
     }
 
-    /// Returns whether this local incarnation of `table` is for the same restart as `other`.
-    pub(super) fn duplicates(&self, other: &Self, table: TableId) -> bool {
-        let replicas = self.local_replicas.get(&table).into_iter().flatten();
-        let runs = replicas.filter_map(|node| Some((*node, *self.participants.get(node)?)));
-        !other.is_forced && other.covers_runs(&runs.collect())
+    pub(super) fn supersedes(&self, table: TableId, id: u64) -> bool {
+        self.superseded_ids.get(&table).is_some_and(|ids| ids.contains(&id))
     }
 }
 
@@ -99,16 +111,22 @@ pub struct HistoryDifference<'a> {
 
 impl<'a> HistoryDifference<'a> {
     pub fn new(own: &'a [Incarnation], other: &'a [Incarnation]) -> Self {
-        Self::from_lists(own.iter().collect(), other.iter().collect(), |left, right| left.id == right.id)
+        Self::from_lists(own.iter().collect(), other.iter().collect())
     }
 
-    pub(super) fn from_lists(
-        mut own: Vec<&'a Incarnation>,
-        mut other: Vec<&'a Incarnation>,
-        is_same: impl Fn(&Incarnation, &Incarnation) -> bool,
-    ) -> Self {
-        let common_count = own.iter().zip(&other).take_while(|(left, right)| is_same(left, right)).count();
+    pub(super) fn from_lists(mut own: Vec<&'a Incarnation>, mut other: Vec<&'a Incarnation>) -> Self {
+        let common_count = own.iter().zip(&other).take_while(|(left, right)| left.id == right.id).count();
         Self { own: own.split_off(common_count), missed: other.split_off(common_count) }
+    }
+
+    /// Returns whether the peer's list of `table` is the newer one by the promises of its replicas. Any two quorums
+    /// share a replica, so that decides every conflict unless disks have lost promises.
+    pub(super) fn is_superseded_by_promises(&self, table: TableId) -> Option<bool> {
+        let supersedes_last = |list: &[&Incarnation], other: &[&Incarnation]| {
+            other.last().is_some_and(|last| list.iter().any(|it| it.supersedes(table, last.id)))
+        };
+        let is_superseded = supersedes_last(&self.missed, &self.own);
+        (is_superseded != supersedes_last(&self.own, &self.missed)).then_some(is_superseded)
     }
 
     /// Returns whether the peer's history is the newer one. `has_peer_history` says whether a node is known to hold it.

@@ -2,17 +2,14 @@
 //!
 //! The directory orders incarnations in one list. While it is unavailable, the replicas of a table's log start a local
 //! incarnation instead, and the table has a list of its own from then on. Two such lists are compared like the
-//! directory's, each by itself, so tables that continue on both sides of a partition never conflict. Nothing orders local
-//! incarnations, which adds two rules; see journal/incarnations.md.
-//!
-//! - Two incarnations for the same restart count as one.
-//! - An unforced incarnation of the directory's list is void for a table that has had a local one since its poll.
+//! directory's, each by itself, so tables that continue on both sides of a partition never conflict. The [`Promise`]s of
+//! a table's replicas order its incarnations, wherever those have started; see journal/incarnations.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{HistoryDifference, Incarnation};
+use super::{HistoryDifference, Incarnation, Promise};
 use crate::{ContentHash, GroupId, NodeId, TableId, serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -48,8 +45,19 @@ impl IncarnationLists {
         shared.chain(ids.into_iter().flatten().filter_map(|id| self.by_id.get(id)))
     }
 
-    pub fn count_local(&self, table: TableId) -> usize {
-        self.iter_table(table).filter(|incarnation| incarnation.is_local()).count()
+    pub fn get_latest_id(&self, table: TableId) -> Option<u64> {
+        self.iter_table(table).next_back().map(|incarnation| incarnation.id)
+    }
+
+    /// Returns whether a replica of `table` whose outstanding promise is `current` may replace it with `proposed`.
+    pub fn allows_promise(&self, table: TableId, current: Option<&Promise>, proposed: &Promise) -> bool {
+        proposed.previous_id == self.get_latest_id(table)
+            && current.is_none_or(|current| current.ids.is_subset(&proposed.ids))
+    }
+
+    pub fn fulfills_promise(&self, table: TableId, promise: &Promise) -> bool {
+        self.iter_table(table)
+            .any(|it| promise.ids.iter().all(|id| it.id == *id || it.supersedes(table, *id)))
     }
 
     /// Returns whether the replicas of `table` that are in `runs` may vote without a further incarnation.
@@ -76,11 +84,15 @@ impl IncarnationLists {
         let mut lists = Self { directory: Vec::new(), ..self.clone() };
         let added = HistoryDifference::new(&self.directory, &directory).missed;
         for table in self.tables.keys().filter(|table| !is_lost_table(**table, &added)) {
-            let local_count = self.count_local(*table);
-            let is_valid = |it: &&Incarnation| {
-                it.tables.get(table).is_some_and(|branch| it.is_forced || branch.local_count >= local_count)
-            };
-            lists.set_list(*table, self.iter_table(*table).chain(added.iter().copied().filter(is_valid)));
+            let mut list = Vec::from_iter(self.iter_table(*table));
+            for incarnation in &added {
+                let Some(branch) = incarnation.tables.get(table) else { continue };
+                // Otherwise it conflicts with a local one. If it has had a commit, a handshake brings its list.
+                if incarnation.is_forced || branch.previous_id == list.last().map(|it| it.id) {
+                    list.push(incarnation);
+                }
+            }
+            lists.set_list(*table, list);
         }
         lists.tables.retain(|table, _| !is_lost_table(*table, &added));
         Self { directory, ..lists }
@@ -89,11 +101,8 @@ impl IncarnationLists {
     /// Returns how the list of each table differs, if either side has one of its own.
     pub fn compare_tables<'a>(&'a self, other: &'a Self) -> BTreeMap<TableId, HistoryDifference<'a>> {
         let compare_table = |table: &TableId| {
-            let is_same = |left: &Incarnation, right: &Incarnation| {
-                left.id == right.id || left.duplicates(right, *table) || right.duplicates(left, *table)
-            };
             let [own, other] = [self, other].map(|lists| lists.iter_table(*table).collect());
-            (*table, HistoryDifference::from_lists(own, other, is_same))
+            (*table, HistoryDifference::from_lists(own, other))
         };
         self.tables.keys().chain(other.tables.keys()).map(compare_table).collect()
     }
@@ -122,10 +131,9 @@ impl IncarnationLists {
         }
         let mut lists = Self { directory: other.directory.clone(), ..Self::default() };
         for (table, difference) in self.compare_tables(other) {
-            let iter_ids = |lists: &Self| Vec::from_iter(lists.iter_table(table).map(|it| it.id));
-            let is_duplicate = difference.own.is_empty() && iter_ids(other) < iter_ids(self);
-            let takes_list = is_duplicate
-                || is_superseded(GroupId::Table(table), &difference)
+            let takes_list = difference
+                .is_superseded_by_promises(table)
+                .unwrap_or_else(|| is_superseded(GroupId::Table(table), &difference))
                 || is_lost_table(table, &shared.missed);
             let source = if takes_list { other } else { self };
             if source.has_own_list(table) || !is_lost_table(table, &shared.missed) {
@@ -163,9 +171,7 @@ mod tests {
     }
 
     fn create_local_lists(id: u64, table: TableId, run: u64) -> IncarnationLists {
-        let local_replicas = [(table, NODES.to_vec())].into();
-        let incarnation = Incarnation { local_replicas, ..create_incarnation(id, table, run) };
-        IncarnationLists::default().with_local_incarnation(&incarnation)
+        IncarnationLists::default().with_local_incarnation(&create_incarnation(id, table, run))
     }
 
     /// Merges in both directions, as two handshakes do.
@@ -193,25 +199,26 @@ mod tests {
     }
 
     #[test]
-    fn two_incarnations_of_a_table_conflict_unless_they_are_for_one_restart() {
-        let connect = |run, held_id| {
-            let shared =
-                IncarnationLists::default().with_directory_list(vec![create_incarnation(6, TABLE, run)]);
+    fn promises_decide_between_two_incarnations_of_a_table_whichever_nodes_hold_them() {
+        let connect = |superseded_ids: &[u64], held_id| {
+            let superseded_ids = [(TABLE, superseded_ids.iter().copied().collect())].into();
+            let incarnation = Incarnation { superseded_ids, ..create_incarnation(6, TABLE, 2) };
+            let shared = IncarnationLists::default().with_directory_list(vec![incarnation]);
             connect_lists([create_local_lists(5, TABLE, 1), shared], held_id).map(|it| list_ids(&it, TABLE))
         };
-        assert_eq!(connect(1, 0), Some(vec![5]));
-        assert_eq!([0, 5, 6].map(|held_id| connect(2, held_id)), [None, Some(vec![5]), Some(vec![6])]);
+        assert_eq!([0, 5, 6].map(|held_id| connect(&[5], held_id)), [6, 6, 6].map(|id| Some(vec![id])));
+        assert_eq!([0, 5, 6].map(|held_id| connect(&[], held_id)), [None, Some(vec![5]), Some(vec![6])]);
     }
 
     #[test]
     fn a_late_incarnation_of_the_directory_is_void_unless_it_is_forced() {
-        let add_incarnation = |local_count, is_forced| {
-            let tables = [(TABLE, TableBranch { local_count, ..TableBranch::default() })].into();
+        let add_incarnation = |previous_id, is_forced| {
+            let tables = [(TABLE, TableBranch { previous_id, ..TableBranch::default() })].into();
             let incarnation = Incarnation { tables, is_forced, ..create_incarnation(6, TABLE, 2) };
             list_ids(&create_local_lists(5, TABLE, 1).with_directory_list(vec![incarnation]), TABLE)
         };
-        assert_eq!(add_incarnation(0, false), [5]);
-        assert_eq!([add_incarnation(1, false), add_incarnation(0, true)], [[5, 6], [5, 6]]);
+        assert_eq!([add_incarnation(None, false), add_incarnation(Some(4), false)], [[5], [5]]);
+        assert_eq!([add_incarnation(Some(5), false), add_incarnation(None, true)], [[5, 6], [5, 6]]);
     }
 
     #[test]

@@ -12,7 +12,9 @@ mod topology;
 mod view;
 
 pub use assignment::{Announcement, Assignment, AssignmentCursor, AssignmentPage};
-pub use incarnation::{DirectoryBranch, DirectoryVersions, HistoryDifference, Incarnation, TableBranch};
+pub use incarnation::{
+    DirectoryBranch, DirectoryVersions, HistoryDifference, Incarnation, Promise, TableBranch,
+};
 pub use incarnation_lists::IncarnationLists;
 pub use node::{NodeEntry, NodeInfo, NodeLoad, NodeState};
 pub use permissions::{Permissions, Right};

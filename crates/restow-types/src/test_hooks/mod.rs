@@ -20,9 +20,18 @@ pub fn are_direct_reads_disabled() -> bool {
     HAS_TEST_HOOKS && *IS_SET
 }
 
+/// While it is set, a node exits once it has stored a local incarnation, before any peer knows of it.
+pub const INCARNATION_CRASH_VARIABLE: &str = "RESTOW_CRASH_AFTER_LOCAL_INCARNATION";
+
+pub fn is_incarnation_crash_enabled() -> bool {
+    HAS_TEST_HOOKS && std::env::var_os(INCARNATION_CRASH_VARIABLE).is_some()
+}
+
 /// Fails if the environment requests a hook that this build lacks, so that no test passes without its faults.
 pub fn check_test_hooks() -> Result<()> {
-    for variable in [DISK_FAULT_VARIABLE, InjectedBug::VARIABLE, NO_DIRECT_READS_VARIABLE] {
+    for variable in
+        [DISK_FAULT_VARIABLE, InjectedBug::VARIABLE, NO_DIRECT_READS_VARIABLE, INCARNATION_CRASH_VARIABLE]
+    {
         if !HAS_TEST_HOOKS && std::env::var_os(variable).is_some() {
             return Err(Error::invalid_input(format!(
                 "{variable} is set, but this executable has no test hooks; build it with --features test-hooks"

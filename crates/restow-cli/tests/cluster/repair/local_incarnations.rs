@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use restow_client::SqlOptions;
+use restow_types::INCARNATION_CRASH_VARIABLE;
 
 use super::lost_history::wait_for_quarantine;
 use super::old_disks::{
@@ -118,4 +119,49 @@ async fn a_node_that_returns_to_a_log_which_has_continued_without_the_directory_
     fixture.cluster.restart_stopped_nodes().await.unwrap();
     append_batches(&fixture.client, 10..20).await;
     assert_values(&fixture.cluster, 0..20).await;
+}
+
+/// Two replicas reboot while a third is paused, and one of them exits with a local incarnation that no peer has. The
+/// paused nodes then resume, and four replicas are again enough to prove every commit.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_returns_with_an_incarnation_which_no_peer_has_makes_no_node_quarantine_later_commits()
+{
+    let mut fixture = Fixture::start(Some(Duration::from_secs(5))).await;
+    let mut log_nodes = fixture.log_nodes.clone();
+    log_nodes.sort_by_key(|index| (fixture.container_nodes.contains(index), *index));
+    let rebooted = [log_nodes[0], log_nodes[1]];
+    let is_bystander =
+        |index: &&usize| !log_nodes.contains(index) && !fixture.directory_nodes.contains(index);
+    let paused =
+        Vec::from_iter(fixture.container_nodes.iter().filter(is_bystander).chain(&log_nodes[4..]).copied());
+    fixture.kill_machines(&fixture.directory_nodes.clone());
+    paused.iter().for_each(|index| fixture.cluster.pause_node(*index).unwrap());
+    fixture.kill_machines(&rebooted);
+    for index in rebooted {
+        fixture.cluster.extend_command(
+            index,
+            Vec::new(),
+            vec![(INCARNATION_CRASH_VARIABLE.into(), "1".into())],
+        );
+    }
+    fixture.spawn_nodes(&rebooted);
+    let mut exits = Vec::new();
+    wait_until("a replica stores a local incarnation", async || {
+        exits = fixture.cluster.reap_exited_nodes();
+        !exits.is_empty()
+    })
+    .await;
+    fixture.kill_machines(&rebooted);
+    rebooted.into_iter().for_each(|index| fixture.cluster.extend_command(index, Vec::new(), Vec::new()));
+    let [crashed, other] = if exits[0].0 == rebooted[0] { rebooted } else { [rebooted[1], rebooted[0]] };
+
+    paused.iter().for_each(|index| fixture.cluster.resume_node(*index).unwrap());
+    fixture.spawn_nodes(&[other]);
+    assert_eq!(fixture.count_rows(Duration::from_secs(60)).await, Ok(10));
+    append_batches(&fixture.client, 10..20).await;
+    fixture.spawn_nodes(&[crashed]);
+    fixture.cluster.restart_stopped_nodes().await.unwrap();
+    assert!(!fixture.has_quarantine());
+    assert_values(&fixture.cluster, 0..20).await;
+    assert!(!fixture.has_quarantine());
 }

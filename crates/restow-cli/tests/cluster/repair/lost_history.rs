@@ -3,12 +3,14 @@
 
 use std::ops::Range;
 use std::path::PathBuf;
+use std::time::Instant;
 
 use restow_client::TableOptions;
-use restow_protocol::messages::history::ReadKnownCommits;
+use restow_protocol::messages::history::{AddIncarnation, ReadKnownCommits};
 use restow_protocol::messages::node::Ping;
 use restow_protocol::messages::query::ListHeldContainers;
 use restow_protocol::{ClusterConfig, ConnectionPool, Credentials};
+use restow_types::directory::{DirectoryBranch, Incarnation};
 use restow_types::{ErrorKind, TableId};
 
 use super::old_disks::{RECOVER, copy_disks, restart_from_copies};
@@ -27,6 +29,11 @@ pub async fn wait_for_quarantine(cluster: &ProcessCluster, index: usize) -> Path
     .await;
     let directory = cluster.get_data_directory(index).join("quarantine");
     std::fs::read_dir(directory).unwrap().next().unwrap().unwrap().path()
+}
+
+fn create_node_pool(cluster: &ProcessCluster) -> ConnectionPool {
+    let config = ClusterConfig::read(&cluster.get_directory().join("nodes.json")).unwrap();
+    ConnectionPool::new(Credentials::for_node(&config, NodeId(1)), &config.cluster.nodes)
 }
 
 /// Five nodes whose table holds the values `0..10`. One has a replica of its container, and the others' disks are copied.
@@ -88,12 +95,11 @@ impl Fork {
     }
 
     async fn wait_until_commits_are_known(&self) {
-        let config = ClusterConfig::read(&self.cluster.get_directory().join("nodes.json")).unwrap();
-        let pool = ConnectionPool::new(Credentials::for_node(&config, NodeId(1)), &config.cluster.nodes);
+        let pool = create_node_pool(&self.cluster);
         let request = ReadKnownCommits { logs: vec![GroupId::Directory, GroupId::Table(TableId(0))] };
         wait_until("every node knows the same commits", async || {
             let mut positions = BTreeSet::new();
-            for node in &config.cluster.nodes {
+            for node in self.cluster.get_nodes() {
                 let Ok(known) = pool.call(node.id, &request).await else { return false };
                 positions.insert(Vec::from_iter(known.logs.into_values().map(|log| log.position)));
             }
@@ -430,4 +436,29 @@ async fn check_late_restarts(repair_delay: Option<Duration>, is_reboot: bool) {
     }
     assert_values(&cluster, 0..140).await;
     assert!((0..8).all(|index| !cluster.get_data_directory(index).join("quarantine").exists()));
+}
+
+/// The test acts as a replica that was paused between its poll, which four nodes answered, and its proposal.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_incarnation_of_the_directory_that_commits_after_other_commands_makes_no_node_quarantine_them() {
+    let (mut cluster, client) = start_with_table(8, None).await;
+    let pool = create_node_pool(&cluster);
+    let mut incarnation = Incarnation { id: 7, ..Incarnation::default() };
+    let mut branch = DirectoryBranch::default();
+    for node in &cluster.get_nodes()[..4] {
+        let known = pool.call(node.id, &ReadKnownCommits { logs: vec![GroupId::Directory] }).await.unwrap();
+        branch.position = branch.position.max(known.logs[&GroupId::Directory].position);
+        incarnation.participants.insert(node.id, known.run_id);
+    }
+    incarnation.directory = Some(branch);
+    let request =
+        AddIncarnation { replica_runs: incarnation.participants.clone(), incarnation, ..Default::default() };
+
+    append_batches(&client, 100..200).await;
+    let incarnation_count = pool.call_directory(&request, Instant::now() + Duration::from_secs(60)).await;
+    append_batches(&client, 200..300).await;
+    cluster.wait_until_ready().await.unwrap();
+    assert!((0..8).all(|index| !cluster.get_data_directory(index).join("quarantine").exists()));
+    assert_eq!(incarnation_count, Ok(0));
+    assert_values(&cluster, 0..300).await;
 }

@@ -66,6 +66,18 @@ async fn most_of_five_machines_may_reboot_together_just_after_one_has_died() {
     assert_append_succeeds(&cluster).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_directory_may_reboot_while_half_of_all_nodes_are_down() {
+    let (mut cluster, client) = start_with_table(10, Some(Duration::from_secs(3600))).await;
+    let replicas = client.get_pool().get_directory_replicas();
+    cluster.kill_all_nodes();
+    replicas.iter().for_each(|node| cluster.spawn_node(node.0 as usize - 1).unwrap());
+    wait_until("the directory has continued", async || client.describe_cluster().await.is_ok()).await;
+    cluster.restart_stopped_nodes().await.unwrap();
+    assert_values(&cluster, 0..100).await;
+    assert!((0..10).all(|index| !cluster.get_data_directory(index).join("quarantine").exists()));
+}
+
 /// Stops three nodes of the directory that have no replica of a table's log, and restarts all nodes of that log.
 async fn check_restart_without_directory(kill_node: fn(&mut ProcessCluster, usize)) {
     let mut scenario = Scenario::start_with_nodes(8, 0).await;

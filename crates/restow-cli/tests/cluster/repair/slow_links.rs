@@ -96,3 +96,27 @@ async fn the_status_and_the_console_name_a_late_node_before_it_counts_as_dead() 
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_are_ready_with_a_container_in_one_rack_while_the_only_other_rack_is_down() {
+    let repair_delay = Some(Duration::from_secs(3600));
+    let options = ClusterOptions { node_count: 5, repair_delay, ..ClusterOptions::default() };
+    let mut cluster = restow_testkit::ProcessCluster::create(BINARY, options).unwrap();
+    let path = cluster.get_directory().join("nodes.json");
+    let mut config = restow_protocol::ClusterConfig::read(&path).unwrap();
+    for (node, rack) in config.cluster.nodes.iter_mut().zip(["a", "a", "a", "a", "b"]) {
+        node.rack = Some(rack.to_owned());
+    }
+    restow_protocol::write_private_json_file(&path, &config).unwrap();
+    cluster.start_nodes().await.unwrap();
+    cluster.kill_node(4);
+    let client = cluster.create_client();
+    crate::values::create_table(&client, 1000).await;
+    crate::values::append_batches(&client, 0..10).await;
+    assert!(!client.describe_cluster().await.unwrap().single_rack_containers.is_empty());
+    wait_until("the running nodes are ready", async || {
+        let status = run_restow_json(&cluster, &["status"]).await;
+        status["is_healthy"] == false && (0..4).all(|index| status["nodes"][index]["state"] == "ready")
+    })
+    .await;
+}

@@ -185,6 +185,7 @@ async fn check_every_request(callers: &[(Level, Client)]) {
         container::PushBlock, container::FetchBlock, table::FindAppends, table::ImportAppends,
         table::CopySegment, table::ReadSegment, table::Publish, table::RecordLogPosition,
         history::ReadKnownCommits, history::ContinueTableLog, history::AddIncarnation, history::AdoptIncarnations,
+        history::PromiseIncarnation, history::PrepareIncarnation,
         directory::RegisterNode, directory::PlaceContainers, directory::ReleaseTable, directory::ReadAssignments,
         directory::AnnounceChange, directory::SetContainerWeights, token::ReadAccess, token::ReadPeerAccess, token::ReadTokenVersion,
         directory::ReleaseContainer, container::CheckDisk, container::FindGarbage,
