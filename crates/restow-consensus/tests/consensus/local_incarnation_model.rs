@@ -401,7 +401,7 @@ impl Model for LocalIncarnationModel {
 }
 
 fn check_model(model: LocalIncarnationModel, thread_count: usize) {
-    let checker = model.checker().threads(thread_count).spawn_bfs().join();
+    let checker = model.checker().threads(thread_count).spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }

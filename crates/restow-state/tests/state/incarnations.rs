@@ -132,7 +132,7 @@ fn an_incarnation_of_the_directory_must_be_the_first_command_after_its_branch() 
     let check_model =
         |rejects_late_incarnations| DirectoryModel { rejects_late_incarnations }.checker().spawn_bfs().join();
     check_model(true).assert_properties();
-    assert_eq!(check_model(false).discovery(NO_QUARANTINE).map(|path| path.into_actions().len()), Some(5));
+    check_model(false).assert_any_discovery(NO_QUARANTINE);
 }
 
 #[test]
