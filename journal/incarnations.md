@@ -83,28 +83,68 @@ needs only a list for each log: the handshake can still compare all lists at onc
 | **Local incarnations only when the directory does not answer** | Chosen |
 
 A replica polls all nodes as the directory's leader would, with the same veto, and appends to the table's own list. Every connection of a node that adopts it ends, so the
-handshakes spread it. Two lists of one table are decided by their common participants, as before. Nothing orders local incarnations, so two rules are new:
-
-- **Duplicates count as one.** Two replicas, or a replica and the directory, can each start one for the same reboot. If one covers the other's runs, the lower id wins, and nobody is checked.
-- **A late incarnation of the directory is void.** It can commit long after its poll, when the table has continued under a local one. It names how many local ones it knew.
-
-`local_incarnation_model.rs` runs the real `IncarnationLists` on three replicas, with two reboots or rollbacks, two commits and two incarnations: it is safe in 1.2 million states. Without the
-handshake, without the second rule, or with the lower id as the winner of a conflict, it finds a loss. It also found a bug of the first version in 11 steps: a node that had a void incarnation in the
-directory's list counted as its holder in the table's vote, and a live replica was quarantined.
+handshakes spread it. At first nothing ordered local incarnations: two for one reboot counted as one, a late one of the directory was void, and the common participants
+decided other conflicts. That was safe in a model of 1.2 million states, and [wrong](#promises), because its third replica never committed without the rebooted two.
 
 The test on real processes found the other dependency. A client takes a new lineage for another table, and asked the directory for the name. If that does not answer within 1 s, it now keeps a name whose
 lineage is an ancestor.
 
-Two gaps remain, and the model has neither, since its third replica never commits without the rebooted two:
+## Promises
 
-- A replica stores a local incarnation and dies before any handshake, and a silent voter then returns and lets the log continue without one. When the replica returns, nodes that took no part
-  quarantine live commits. The directory's incarnations have the same race between their poll and their commit.
-- If the common participants split evenly between two incarnations of different reboots, their nodes stay apart, and `restow status` says so.
+An incarnation says that whatever a silent node has past its branch is lost. That is true only if the log commits nothing without it. But it was stored after a mere
+poll, and a silent voter that returned let the log continue with proof. Once the first replica can reboot alone, and a replica can pass its gate without an incarnation, the
+model finds three faults in 5 steps each, with no old disk:
+
+- A replica stores a local incarnation and dies. The log commits, the replica returns, and the voter that was silent quarantines that commit.
+- The same, with an incarnation that the directory commits long after its poll.
+- Two replicas each store one, and their common participants split evenly.
+
+| Option | Verdict |
+|---|---|
+| The table's log commits its own incarnation | Rejected again. It votes before the fence, and a replica that has not restarted can win and serve without one. |
+| A node quarantines only once the log has committed under the incarnation | Rejected. The other nodes must then retract one that has failed, and cannot tell the evidence for that from a lost history. |
+| The poll moves the replicas to a new epoch of terms, and later positions count as live | Rejected. An entry of an old term can still commit, and a lost history can have any epoch. |
+| Promises with ballot numbers, the highest of which wins | Rejected. A lost history can have the highest. |
+| **Promises that name the ids which they supersede** | Chosen |
+
+After the poll, a quorum of the log's replicas stores a promise and closes its gates, even if those were open. Each reports its last position, and counts only if that is
+not past the branch. Only then is the incarnation stored, by a replica or by the directory.
+
+- A promise ends only when the node has that incarnation, or one that supersedes it. Nothing aborts one: if the proposer dies, the stopped replicas start the next.
+- A replica replaces its promise only with one that names it, and that follows the replica's latest incarnation. Any two quorums share a replica, so of two conflicting lists
+  one names the other's last id, and the other has had no commit. The common participants decide only if old disks have lost the promises.
+- That order replaces the rule for duplicates.
+
+The directory needs a leader to commit its own incarnation, so its log is the order: the incarnation is void unless it is the first command after its branch. All replicas that
+have answered get the command before any votes, and commit it before any other. Otherwise a leader that has not restarted would void an incarnation that old disks need.
+
+| Check | Result |
+|---|---|
+| `local_incarnation_model.rs`, with the real lists: a reboot or rollback, two commits and two proposals | 453,757 states. Without a rollback, no node quarantines, and any two connect without the help of a third. |
+MODELROWS
+| The same without promises, with a promise that a returning voter ends, without the previous id, without voiding, or without the handshake | A counterexample each, of 5 to 11 steps |
+| `incarnations.rs` of `restow-state`, with the real directory | Safe, and a quarantine without the rule of the first command |
+| Real processes: a replica exits with a stored incarnation, and the directory gets a late one | Both tests failed in 3 of 3 runs with the fixes switched off. |
+
+The model assumes that two nodes with different lists exchange nothing. But the participants of the directory's incarnations kept their connections, to spare a cold start the
+handshakes. With the promises in place, the first test still failed once: a node that started during the directory's poll quarantined a state that it had copied before it adopted the list.
+From reading, that was the token version, which the incarnation itself raises. Three changes close such paths:
+
+- The directory serves nothing until its node has adopted its incarnation, and adopting that ends all connections.
+- A table's replica that is released ends its connections to the participants that have not confirmed the list.
+- A branch's epoch covers the jump that the previous incarnation gave the fences. A replica that had not applied that fence fell one short, and late nodes would have quarantined the container.
+
+One path remains, from reading. A participant that misses the list for over a second can learn a new fence from a container's peer, and pass it to a silent node, which then quarantines
+its replica of that container. The other two replicas keep theirs.
 
 ## Cost
 
 - A table log whose replicas have mostly [rebooted](unresponsive-voters.md) asks the directory for 5 s before it [continues without it](#without-the-directory).
   Logs that ask together share one incarnation.
+- Each round costs a table's replicas one more request and one write of `incarnations.json`. A replica that has promised makes the log start an incarnation, even if a silent
+  voter has since made that needless.
+- The rebooted directory waits up to 10 s for most nodes to answer. It waited for the repair delay at first, an outage that f1f3d9e did not have. With old disks,
+  nodes that start later than that quarantine what the directory has lost.
 - Old disks of the directory stop it if a running node knows a later entry. Continuing would silently undo a drop or a revocation that is still known.
   The forced recovery takes those over.
 - A directory's incarnation skips a random number of token versions, below 2^32, so that no id of a lost token is used again.

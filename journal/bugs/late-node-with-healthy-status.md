@@ -11,8 +11,8 @@ the 5 minutes until those nodes [counted as dead](dead-node-with-healthy-status.
 although another has room, whose nodes are `recovering`. One late probe changes no state, so a loaded machine does not make `status` flap.
 
 **Regression.** Another such model found that the nodes stayed `recovering` while the second rack's only node was dead. A dead node no longer
-counts as having room. Until that node counts as dead, the others are still `recovering` if a container is placed meanwhile. That has no test,
-and was not changed, since a rack that only answers late must still be reported.
+counts as having room. Until it counted as dead, the others were still `recovering` if a container was placed meanwhile. `status` now reports no such
+container while it reaches the nodes of only one rack. A rack that only answers late is still reported.
 
 **Tests.** `the_status_and_the_console_name_a_late_node_before_it_counts_as_dead` and `a_container_in_one_rack_is_listed_while_another_rack_has_room`.
 

@@ -99,6 +99,11 @@ pub struct History {
     quarantines: Arc<Quarantines>,
 }
 
+fn compute_min_fence_epoch(incarnations: &IncarnationLists, table: TableId) -> u64 {
+    let branches = incarnations.iter_table(table).filter_map(|incarnation| incarnation.tables.get(&table));
+    branches.map(|branch| branch.max_epoch + 1).max().unwrap_or(0)
+}
+
 impl History {
     /// Reads the list. Without it, the node counts as having missed every incarnation.
     pub fn open(node: NodeId, config: &ClusterConfig, data_directory: &DataDirectory) -> Result<Self> {
@@ -171,10 +176,7 @@ impl History {
 
     /// Returns the least epoch for a fence of one of the table's containers; see `TableBranch::max_epoch`.
     pub fn get_min_fence_epoch(&self, table: TableId) -> u64 {
-        let incarnations = self.fence.get_incarnations();
-        let branches =
-            incarnations.iter_table(table).filter_map(|incarnation| incarnation.tables.get(&table));
-        branches.map(|branch| branch.max_epoch + 1).max().unwrap_or(0)
+        compute_min_fence_epoch(&self.fence.get_incarnations(), table)
     }
 
     /// Makes a table's log start a new lineage in each unforced incarnation. A forced recovery does that by itself.

@@ -11,6 +11,7 @@ use restow_types::directory::{Incarnation, IncarnationLists, Promise, TableBranc
 use restow_types::{Error, GroupId, NodeId, Result, TableId};
 use tokio::time::{sleep, timeout};
 
+use super::compute_min_fence_epoch;
 use crate::Node;
 
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -80,6 +81,8 @@ impl Poll {
     /// The branch covers the epochs of the participants, which keep their replicas whatever those are.
     pub fn add_branch(&self, incarnation: &mut Incarnation, table: TableId, branch: TableBranch) {
         let max_epoch = branch.max_epoch.max(self.merge_knowledge(GroupId::Table(table)).max_epoch);
+        // The first fence since the previous incarnation jumps to this epoch, and may not be applied yet.
+        let max_epoch = max_epoch.max(compute_min_fence_epoch(&self.known, table));
         let previous_id = self.known.get_latest_id(table);
         incarnation
             .tables

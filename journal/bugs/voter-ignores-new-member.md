@@ -1,4 +1,4 @@
-# Open: a voter that has missed a move ignores the new member while the directory is down
+# A voter that had missed a move ignored the new member while the directory was down
 
 **Found by** a model that had not written the code, testing the [fix of lost histories](lost-history-replaces-newer-rows.md), which caused it.
 
@@ -8,7 +8,8 @@ with two replicas of the directory left. Nothing was lost.
 
 **Cause.** A voter ignores a node that is in neither its membership nor its placement, and only the directory can give it a later placement.
 
-**Why it is open.** Such a sender looks like a node with a lost history, whose election lost acknowledged rows. That was worse, so the rule stays.
-Reading the placement from the table's log too might end the outage. It was not tried, since no time was left to test a change of consensus.
+**Fix.** The rule is gone. It kept out a node with a lost history, which is outside the placement only if the directory has lost that placement. Such a node
+now quarantines the replica before it connects; see [incarnations](../incarnations.md).
 
-**Test.** None. The consensus test `a_node_that_is_neither_a_holder_nor_a_member_wins_no_election` shows the rule, but not this outage.
+**Tests.** `a_voter_that_has_missed_a_move_elects_the_new_member` runs the consensus core. The run on 12 nodes was not repeated.
+`a_former_member_whose_lost_history_has_later_terms_replaces_no_newer_rows_or_names` passes without the rule.
