@@ -121,7 +121,6 @@ have answered get the command before any votes, and commit it before any other. 
 | Check | Result |
 |---|---|
 | `local_incarnation_model.rs`, with the real lists: a reboot or rollback, two commits and two proposals | 453,757 states. Without a rollback, no node quarantines, and any two connect without the help of a third. |
-MODELROWS
 | The same without promises, with a promise that a returning voter ends, without the previous id, without voiding, or without the handshake | A counterexample each, of 5 to 11 steps |
 | `incarnations.rs` of `restow-state`, with the real directory | Safe, and a quarantine without the rule of the first command |
 | Real processes: a replica exits with a stored incarnation, and the directory gets a late one | Both tests failed in 3 of 3 runs with the fixes switched off. |
