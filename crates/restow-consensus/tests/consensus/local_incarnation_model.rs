@@ -60,6 +60,8 @@ struct State {
     nodes: [Node; NODE_COUNT],
     old_disks: Option<Vec<Node>>,
     directory: Vec<Incarnation>,
+    /// What the directory's leader had when it polled for its latest incarnation. Its replicas were connected to it.
+    leader_lists: IncarnationLists,
     proposals: Vec<Proposal>,
     /// The log of the last commit, unless a rollback has followed it.
     newer_history: Vec<u8>,
@@ -236,7 +238,10 @@ impl LocalIncarnationModel {
         (has_promised.iter().filter(|it| **it).count() > NODE_COUNT / 2).then_some(())?;
         match replica {
             Some(node) => self.merge_lists(state, node, &known.with_local_incarnation(&incarnation)),
-            None if known.directory == state.directory => state.directory.push(incarnation),
+            None if known.directory == state.directory => {
+                state.directory.push(incarnation);
+                state.leader_lists = known;
+            }
             None => {}
         }
         Some(())
@@ -253,6 +258,7 @@ impl LocalIncarnationModel {
     }
 
     fn read_directory(&self, state: &mut State, node: usize) {
+        self.merge_lists(state, node, &state.leader_lists.clone());
         let own = &state.nodes[node].lists;
         let mut directory = state.directory.clone();
         if let Some(last) = directory.last_mut().filter(|_| self.bug == Some(Bug::KeepLateIncarnation)) {
