@@ -148,19 +148,39 @@ impl Request for ExtractRows {
     }
 }
 
-/// Lists the segments of a node's copy of a partition, also of one that lacks some rows.
+/// Lists the segments of a node's copy of a partition that have any of `row_ids`. The copy may lack some rows.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ListSegments {
     pub table: TableId,
     pub lineage: Lineage,
     pub partition: PartitionId,
+    pub row_ids: RowIdSet,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SegmentListing {
+    /// The newest first. Older ones are left to a later listing if these have many blocks.
+    pub headers: Vec<SegmentHeader>,
+    /// The rows that the copy holds in no segment yet.
+    pub tail_row_ids: RowIdSet,
+    pub state: DonorState,
+}
+
+/// Whether a later listing of a copy will have the rows that it lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DonorState {
+    Current,
+    /// It is new in a first build, and has yet to take the slices that are finished.
+    Joining,
+    /// Its disk or its version reads fail.
+    Stalled,
 }
 
 impl Request for ListSegments {
     const METHOD: &'static str = "index.list_segments";
     const IS_READ_ONLY: bool = true;
     const CHANNEL: Channel = Channel::Bulk;
-    type Response = Vec<SegmentHeader>;
+    type Response = SegmentListing;
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Node

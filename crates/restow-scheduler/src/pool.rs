@@ -203,7 +203,7 @@ impl WorkerPool {
             _ => job(),
         };
         // A background thread can wait long for a core, and must not hold a connection's stream meanwhile.
-        let may_continue = self.config.priority != Priority::Background;
+        let may_continue = !matches!(self.config.priority, Priority::Background | Priority::Idle);
         let run_and_deliver = move || {
             let result = run_unless_late();
             let deliver = || drop(sender.send(result));

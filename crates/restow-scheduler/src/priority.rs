@@ -17,6 +17,8 @@ pub enum Priority {
     Low,
     /// A third of the weight of `Low`.
     Background,
+    /// A twelfth of the weight of `Background`. Any other thread that wakes takes its core at once.
+    Idle,
 }
 
 impl Priority {
@@ -27,12 +29,13 @@ impl Priority {
             Self::BelowNormal => 5,
             Self::Low => 10,
             Self::Background => 15,
+            Self::Idle => 19,
         };
         // Elsewhere the call would lower the whole process. If it fails, the thread keeps its priority.
         if cfg!(target_os = "linux") {
             let _ = rustix::process::nice(niceness);
         }
-        set_time_slice(None);
+        set_scheduling(None, self == Self::Idle);
     }
 }
 
@@ -41,18 +44,18 @@ impl Priority {
 /// A nice value only divides the time. Whatever it is, a thread that wakes waits up to 3 ms for the running one to
 /// finish its slice, and an append wakes dozens. This needs Linux 6.12, and no privilege.
 pub fn shorten_time_slice() {
-    set_time_slice(Some(SHORT_TIME_SLICE));
+    set_scheduling(Some(SHORT_TIME_SLICE), false);
 }
 
-/// `None` is the kernel's default. After a failure the thread keeps its slice.
+/// Without `slice`, it is the kernel's default. After a failure the thread keeps its slice and its policy.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
-fn set_time_slice(slice: Option<Duration>) {
+fn set_scheduling(slice: Option<Duration>, is_idle: bool) {
     let Ok(niceness) = rustix::process::getpriority_process(None) else { return };
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: 0,
-        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+        sched_policy: if is_idle { libc::SCHED_IDLE as u32 } else { 0 },
+        sched_flags: if is_idle { 0 } else { libc::SCHED_FLAG_KEEP_POLICY as u64 },
         sched_nice: niceness,
         sched_priority: 0,
         sched_runtime: slice.map_or(0, |slice| slice.as_nanos() as u64),
@@ -64,7 +67,7 @@ fn set_time_slice(slice: Option<Duration>) {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn set_time_slice(_slice: Option<Duration>) {}
+fn set_scheduling(_slice: Option<Duration>, _is_idle: bool) {}
 
 pub fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)

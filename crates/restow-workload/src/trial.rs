@@ -54,6 +54,8 @@ pub struct Trial {
 
 pub struct QueryOutcome {
     pub kind: QueryKind,
+    /// Whether it is a region query of the day that was the newest when it ended.
+    pub is_newest_region: bool,
     pub send_time: Instant,
     /// How long after `send_time` the generator started the query. It is part of the latency.
     pub start_delay: Duration,
@@ -124,7 +126,15 @@ impl Trial {
     async fn run_query(&self, query: Query, send_time: Instant, timeout: Duration) -> QueryOutcome {
         let start_delay = send_time.elapsed();
         let result = self.harness.run_query(&*self.system, query, send_time, timeout).await;
-        QueryOutcome { kind: query.get_kind(), send_time, start_delay, end_time: Instant::now(), result }
+        let is_newest_region = self.harness.workload.is_newest_region(&query, self.harness.get_row_count());
+        QueryOutcome {
+            kind: query.get_kind(),
+            is_newest_region,
+            send_time,
+            start_delay,
+            end_time: Instant::now(),
+            result,
+        }
     }
 
     fn draw_query(&self, random: &mut ChaCha8Rng, only_kind: Option<QueryKind>) -> Query {
@@ -173,6 +183,7 @@ impl Trial {
                     let error = Error::overloaded(format!("{MAX_QUERIES_IN_FLIGHT} queries are in flight"));
                     QueryOutcome {
                         kind: query.get_kind(),
+                        is_newest_region: false,
                         send_time,
                         start_delay: send_time.elapsed(),
                         end_time: send_time,

@@ -19,6 +19,8 @@ pub const MIN_COPY_COUNT: usize = 2;
 /// A copy should take at most this share of a node's mean load, unless that is less than this many cores.
 const MAX_COPY_LOAD_SHARE: f64 = 0.3;
 const MIN_COPY_LOAD: f64 = 0.05;
+/// The same in an index's first build, whose copies need only keep their nodes from saturating.
+const MIN_FIRST_BUILD_COPY_LOAD: f64 = 0.1;
 /// A node with more than this many times the mean load gives some of it away.
 const MAX_NODE_LOAD_FACTOR: f64 = 1.15;
 /// A copy with less than this share of that limit is not worth moving.
@@ -81,6 +83,8 @@ pub struct Balancer {
     pub racks: HashMap<NodeId, String>,
     /// The size of a secondary copy relative to its primary, for the indexes in which it is smaller.
     pub secondary_shares: HashMap<GlobalIndexId, f64>,
+    /// The containers that each index is to cover. Without it, an index gets no further copy in its first build.
+    pub container_counts: HashMap<GlobalIndexId, usize>,
     node_excesses: ExcessLoads<NodeId>,
     partition_excesses: ExcessLoads<PartitionId>,
     /// For the nodes that have missed the latest review: how many in a row, and the time of the first.
@@ -105,6 +109,7 @@ struct PlannedPartition<'a> {
     /// Also counts the built copies whose nodes missed this review, as those of a hot partition do first.
     donor_count: usize,
     row_count: u64,
+    container_count: u32,
     primary_bytes: u64,
     /// Those of a secondary copy, which is what adding or removing a copy changes.
     byte_count: u64,
@@ -180,6 +185,7 @@ impl Balancer {
         review.charge_hot_partitions(&mut self.partition_excesses, now);
         review.remove_copies();
         review.add_copies();
+        review.add_first_build_copies(&self.container_counts);
         review.level_nodes(&mut self.node_excesses, now);
         indexes.indexes.iter().for_each(|index| review.reshape_partitions(index));
         review.finish()
@@ -245,6 +251,7 @@ impl Balancer {
                 rejecting_nodes: rejected_copies.iter().map(|(node, _)| *node).collect(),
                 donor_count,
                 row_count: reports().map(|copy| copy.size.row_count).max().unwrap_or(0),
+                container_count: reports().map(|copy| copy.container_count).max().unwrap_or(0),
                 primary_bytes,
                 byte_count: (primary_bytes as f64 * secondary_share) as u64,
                 recent_load: reports().map(|copy| copy.recent_load).sum(),
@@ -491,6 +498,37 @@ impl Review<'_> {
                 break;
             }
             self.add_copy_within_budget(position, FILLED_BUDGET_SHARE);
+        }
+    }
+
+    /// An index serves from its first slice on, so its hot partitions need copies before it is activated. Those take each
+    /// slice from an earlier copy. All copies must fit at the sizes that they will have at the end.
+    fn add_first_build_copies(&mut self, container_counts: &HashMap<GlobalIndexId, usize>) {
+        let estimate_growth = |partition: &PlannedPartition| {
+            let is_started = !partition.index.is_readable() && partition.container_count > 0;
+            let final_count = *container_counts.get(&partition.index.id).filter(|_| is_started)?;
+            let factor = final_count as f64 / f64::from(partition.container_count);
+            Some((partition.byte_count as f64 * (factor - 1.0)) as u64)
+        };
+        let growths = Vec::from_iter(self.partitions.iter().map(estimate_growth));
+        let copy_counts = self.partitions.iter().map(|partition| partition.nodes.len() as u64);
+        let mut total_growth: u64 =
+            growths.iter().zip(copy_counts).map(|(it, count)| it.unwrap_or(0) * count).sum();
+        let max_copy_load = self.get_max_copy_load().max(MIN_FIRST_BUILD_COPY_LOAD);
+        for position in self.list_by_copy_load() {
+            let partition = &self.partitions[position];
+            let Some(growth) = growths[position].filter(|_| !partition.is_taken) else { continue };
+            let current_count = partition.partition.nodes.len();
+            let count = ((partition.recent_load / max_copy_load).ceil() as usize)
+                .min(MAX_GROWTH_FACTOR * current_count)
+                .min(current_count.saturating_add(partition.earned_copy_count));
+            let final_bytes = partition.byte_count + growth;
+            while self.partitions[position].nodes.len() < count
+                && self.byte_count + total_growth + final_bytes <= self.get_budget(FILLED_BUDGET_SHARE)
+                && self.add_copy(position)
+            {
+                total_growth += growth;
+            }
         }
     }
 

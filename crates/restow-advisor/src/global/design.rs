@@ -15,6 +15,7 @@ use restow_types::{
     WeightedPredicate,
 };
 
+use super::arrival::follows_arrival;
 use super::tree::{CellTree, choose_median_split, restrict_sample};
 use super::{CALL_SECONDS, INDEX_SCAN_SECONDS, MATCH_SECONDS_PER_ROW};
 
@@ -27,8 +28,6 @@ const ALWAYS_USED_NODE_COUNT: usize = 16;
 pub(super) const MIN_PARTITION_ROWS: u64 = 1 << 12;
 /// A column that fewer of the class's queries read is left out.
 const MIN_COLUMN_SHARE: f64 = 0.03;
-/// A column whose ranks correlate this well with arrival, such as a time, would send all new rows to one cell.
-const MIN_ARRIVAL_CORRELATION: f64 = 0.9;
 /// An index that does not halve the nodes of a query must leave it at most this many.
 const MAX_NARROW_FAN_OUT: f64 = 2.0;
 const MAX_ORDER_PREDICATES: usize = 32;
@@ -184,16 +183,6 @@ fn estimate_node_count(tree: &CellTree, queries: &[KeyRegion], node_count: usize
     };
     // Without queries this is NaN, which passes no limit.
     queries.iter().map(estimate_query).sum::<f64>() / queries.len() as f64
-}
-
-/// Computes Spearman's rank correlation of `keys` with their positions.
-fn follows_arrival(keys: &[i64]) -> bool {
-    let mut positions = Vec::from_iter(0..keys.len());
-    positions.sort_by_key(|position| keys[*position]);
-    let squares: f64 =
-        positions.iter().enumerate().map(|(rank, it)| (rank.abs_diff(*it) as f64).powi(2)).sum();
-    let count = keys.len() as f64;
-    (1.0 - 6.0 * squares / (count * (count * count - 1.0))).abs() >= MIN_ARRIVAL_CORRELATION
 }
 
 fn choose_columns(queries: &[Arc<QueryShape>]) -> Vec<ColumnId> {

@@ -4,6 +4,7 @@
 //! is designed (`design`, `tree`) once it would have saved its cost (`selection`), and `balance` then keeps its copies where the
 //! load is. If they do not fit, `secondary_coverage` makes them shorter.
 
+mod arrival;
 mod balance;
 mod design;
 mod eviction;

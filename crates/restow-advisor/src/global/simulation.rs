@@ -384,6 +384,40 @@ fn a_new_index_is_activated_without_its_last_partitions_unless_it_replaces_anoth
 }
 
 #[test]
+fn only_the_hot_partitions_of_a_first_build_get_copies_and_only_if_those_will_fit() {
+    for (final_container_count, expected_copy_count) in [(10, 3), (100, 1)] {
+        let mut simulation = Simulation::start(0.0);
+        simulation.indexes.indexes.truncate(1);
+        let index = &mut simulation.indexes.indexes[0];
+        let hot_id = index.partitions[0].id;
+        for partition in &mut index.partitions {
+            partition.state = PartitionState::Building(hot_id);
+            partition.set_nodes(vec![partition.nodes[0]]);
+        }
+        let create_report = |node| {
+            let mut copies = simulation.list_copies(node);
+            for copy in &mut copies {
+                copy.is_built = false;
+                copy.container_count = 1;
+                copy.size.byte_count = PARTITION_BYTES / 10;
+                copy.recent_load = if copy.partition == hot_id { 0.8 } else { 0.01 };
+            }
+            NodeIndexReport { copies, has_space: true, ..Default::default() }
+        };
+        let reports = (0..NODE_COUNT).map(NodeId).map(|node| (node, Some(create_report(node)))).collect();
+        let mut balancer = Balancer::default();
+        balancer.container_counts.insert(GlobalIndexId(0), final_container_count);
+        let plan = balancer.plan_changes(&simulation.indexes, &reports, MAX_BYTES, simulation.now);
+        let copy_count = match &plan.changes[..] {
+            [] => 1,
+            [GlobalIndexChange::SetNodes { partition, nodes }] if *partition == hot_id => nodes.len(),
+            changes => panic!("{changes:?}"),
+        };
+        assert_eq!(copy_count, expected_copy_count, "{final_container_count} containers");
+    }
+}
+
+#[test]
 fn an_index_of_trillions_of_rows_outlasts_an_idle_weekend() {
     let simulation = Simulation::start(0.0);
     for (idle_day_count, is_expected) in [(3, false), (30, true)] {

@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use restow_client::{GlobalIndexChange, TableSnapshot};
 use restow_testkit::history::{Reply, Request};
-use restow_types::{ContainerId, ErrorKind, GlobalIndexDefinition, Result};
+use restow_types::{ContainerId, ErrorKind, GlobalIndexDefinition, Result, TableId};
 
 use super::load::{REQUEST_TIMEOUT, Worker};
 
@@ -87,5 +87,26 @@ async fn commit_changes(
         result => result?,
     };
     worker.load.add_coverage(path, 1);
-    client.activate_global_indexes(snapshot.id).await.map(|_| Reply::Done)
+    let result = add_first_build_copies(worker, snapshot.id).await;
+    client.activate_global_indexes(snapshot.id).await.and(result).map(|()| Reply::Done)
+}
+
+/// Gives every other partition of a new index a copy on a random node, which takes its slices from the primary.
+async fn add_first_build_copies(worker: &Worker, table: TableId) -> Result<()> {
+    let client = worker.client.with_timeout(REQUEST_TIMEOUT);
+    let snapshot = client.refresh_table_snapshot(table).await?;
+    let nodes = client.get_pool().list_nodes();
+    let partitions = snapshot.global_indexes.iter_partitions().filter(|(index, _)| !index.is_readable());
+    let changes = Vec::from_iter(partitions.step_by(2).map(|(_, partition)| {
+        let added_node = nodes.choose(&mut rand::rng()).map(|node| node.id);
+        let nodes = partition.nodes.iter().copied().chain(added_node).collect();
+        GlobalIndexChange::SetNodes { partition: partition.id, nodes }
+    }));
+    if changes.is_empty() {
+        return Ok(());
+    }
+    match client.change_global_indexes(table, snapshot.version, changes).await {
+        Err(error) if error.kind == ErrorKind::Conflict => Ok(()),
+        result => result.map(|_| worker.load.add_coverage("copies added in a first build", 1)),
+    }
 }

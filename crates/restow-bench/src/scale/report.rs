@@ -27,6 +27,7 @@ const WINDOW_DURATION: Duration = Duration::from_secs(5);
 const MAX_START_DELAY_MS: f64 = 25.0;
 /// At full size, a region query without a global index asks dozens of nodes.
 const MAX_INDEXED_REQUEST_COUNT: u64 = 6;
+const PRINTED_SECOND_COUNT: u64 = 30;
 const PRINTED_METHOD_COUNT: usize = 5;
 const PRINTED_ERROR_LENGTH: usize = 160;
 
@@ -50,6 +51,8 @@ pub struct GeneratorTrial {
     start_delays: Distribution,
     operations: BTreeMap<String, Distribution>,
     windows: BTreeMap<u32, Window>,
+    /// By the second in which they were sent: the region queries of the newest day, and those that made few requests.
+    newest_regions: BTreeMap<u64, (u64, u64)>,
     append_stages: AppendStages,
     reorganization: ReorganizationCost,
     first_errors: BTreeMap<String, String>,
@@ -79,6 +82,11 @@ impl GeneratorTrial {
         for query in &outcome.queries {
             let sample = query.result.as_ref().ok();
             kinds.entry(query.kind).or_default().add_sample(sample);
+            if query.is_newest_region {
+                let counts = trial.newest_regions.entry((query.send_time - start).as_secs()).or_default();
+                counts.0 += 1;
+                counts.1 += u64::from(sample.is_some_and(|it| it.request_count <= MAX_INDEXED_REQUEST_COUNT));
+            }
             if query.kind != QueryKind::TableScan {
                 trial.interactive.add_sample(sample);
                 trial
@@ -140,6 +148,10 @@ impl GeneratorTrial {
             total.region_count += window.region_count;
             total.indexed_region_count += window.indexed_region_count;
         }
+        for (second, (count, indexed_count)) in other.newest_regions {
+            let total = self.newest_regions.entry(second).or_default();
+            *total = (total.0 + count, total.1 + indexed_count);
+        }
         self.append_stages.merge(other.append_stages);
         self.reorganization += other.reorganization;
         self.first_errors.extend(other.first_errors);
@@ -193,6 +205,8 @@ pub struct ClusterTrial {
     pub operations: BTreeMap<String, Summary>,
     /// One entry for each 5 seconds. The last also has the queries that ended after the trial.
     pub timeline: Vec<WindowSummary>,
+    /// By second: the share of the region queries of the newest day that made few requests.
+    newest_region_percents: BTreeMap<u64, u64>,
     pub append_stages: AppendStageSummary,
     /// The requests of every method on every node, those of appends included, per answered interactive query.
     pub requests_per_query: f64,
@@ -257,6 +271,9 @@ impl ClusterTrial {
             phase,
             operations: total.operations.into_iter().map(|(name, it)| (name, it.summarize())).collect(),
             timeline,
+            newest_region_percents: (total.newest_regions.into_iter())
+                .map(|(second, (count, indexed_count))| (second, indexed_count * 100 / count))
+                .collect(),
             append_stages: total.append_stages.summarize(),
             client_cpu_seconds: total.client_cpu_seconds,
             reorganization: total.reorganization,
@@ -294,10 +311,14 @@ impl ClusterTrial {
             }
         }
         let percents = Vec::from_iter(self.timeline.iter().map(|window| window.indexed_region_percent));
-        match percents.iter().any(|percent| *percent < 90) {
-            true => write!(formatter, "\n  each 5 s, % of region queries with few requests: {percents:?}"),
-            false => Ok(()),
+        if percents.iter().any(|percent| *percent < 90) {
+            write!(formatter, "\n  each 5 s, % of region queries with few requests: {percents:?}")?;
+            write!(formatter, "\n  the same of the newest day, by the second of sending:")?;
+            for (second, percent) in self.newest_region_percents.range(..PRINTED_SECOND_COUNT) {
+                write!(formatter, " {second}:{percent}")?;
+            }
         }
+        Ok(())
     }
 
     fn write_generators(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -12,7 +12,7 @@ use restow_types::{ErrorKind, Result, TableId};
 
 use super::changes::REPORT_POLL_INTERVAL;
 use super::creation::CreationPlanner;
-use super::space::compute_copy_budget;
+use super::space::{compute_copy_budget, count_covered_containers};
 use crate::{AdvisorOptions, Client, OrganizeChangeLog, TableSnapshot};
 
 const BUILD_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -34,6 +34,8 @@ pub(crate) struct IndexReview {
     has_committed: bool,
     /// Whether a copy is being built.
     is_building: bool,
+    /// Whether the table has no index, although it is large enough for one.
+    pub is_unindexed: bool,
 }
 
 impl IndexReviewer {
@@ -72,7 +74,7 @@ impl IndexReviewer {
         if snapshot.global_indexes.indexes.is_empty() && !is_worth_spreading(&snapshot, nodes.len()) {
             let holders: HashSet<_> = snapshot.containers.iter().flat_map(|entry| &entry.replicas).collect();
             if holders.len() < MIN_INDEXED_NODE_COUNT {
-                return Ok(IndexReview { has_committed: false, is_building: false });
+                return Ok(IndexReview { has_committed: false, is_building: false, is_unindexed: false });
             }
         }
         let indexes = &snapshot.global_indexes;
@@ -82,6 +84,9 @@ impl IndexReviewer {
         self.balancer.racks = nodes.into_iter().filter_map(|node| Some((node.id, node.rack?))).collect();
         self.balancer.secondary_shares =
             indexes.indexes.iter().map(|it| (it.id, compute_secondary_share(&snapshot, it))).collect();
+        self.balancer.container_counts = (indexes.indexes.iter().filter(|index| !index.is_readable()))
+            .map(|index| (index.id, count_covered_containers(&snapshot, index)))
+            .collect();
         let plan = self.balancer.plan_changes(indexes, &reports, max_bytes as u64, Instant::now());
 
         // Creations come first, so that the ids of their indexes are known.
@@ -110,9 +115,10 @@ impl IndexReviewer {
             self.change_log.iter().for_each(|log| log.add_global_index_changes(version, &changes));
         }
         self.client.limit_learned_indexes(&snapshot, max_share).await?;
-        let reports = reports.values().flatten().filter(|report| report.has_space);
-        let is_building = reports.flat_map(|report| &report.copies).any(|copy| !copy.is_built);
-        Ok(IndexReview { has_committed: !changes.is_empty(), is_building })
+        let usable_reports = reports.values().flatten().filter(|report| report.has_space);
+        let is_building = usable_reports.flat_map(|report| &report.copies).any(|copy| !copy.is_built);
+        let is_unindexed = indexes.indexes.is_empty() && is_worth_spreading(&snapshot, reports.len());
+        Ok(IndexReview { has_committed: !changes.is_empty(), is_building, is_unindexed })
     }
 }
 

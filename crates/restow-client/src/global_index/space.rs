@@ -33,6 +33,11 @@ pub(super) fn compute_covered_share(snapshot: &TableSnapshot, index: &GlobalInde
     }
 }
 
+pub(super) fn count_covered_containers(snapshot: &TableSnapshot, index: &GlobalIndex) -> usize {
+    let first_row_ids = snapshot.containers.iter().map(|entry| entry.definition.id.get_first_row_id() as u64);
+    first_row_ids.filter(|row_id| !index.excluded_row_ids.contains_row(*row_id)).count()
+}
+
 /// Returns the limit on the container indexes' size relative to the data, if all indexes have `max_index_share`.
 pub(crate) fn limit_container_share(snapshot: &TableSnapshot, max_index_share: f64) -> f64 {
     let shares =

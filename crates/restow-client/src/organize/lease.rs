@@ -16,6 +16,9 @@ use crate::global_index::IndexReviewer;
 
 /// The interval between the renewals of a lease, and between the reviews of the global indexes.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(1500);
+/// A large table without an index is reviewed this often in the first seconds of its queries, which may be an overload.
+const FIRST_REVIEW_INTERVAL: Duration = Duration::from_millis(400);
+const FIRST_REVIEW_PERIOD: Duration = Duration::from_secs(5);
 
 impl Reviewer {
     /// Returns once `is_active` is false and no review is running.
@@ -86,15 +89,20 @@ impl Reviewer {
             self.options.advisor.clone(),
             self.change_log.clone(),
         );
+        let first_reviews_end = Instant::now() + FIRST_REVIEW_PERIOD;
         loop {
-            let next_review_time = Instant::now() + RENEWAL_INTERVAL;
-            if is_primary.load(Ordering::Relaxed)
-                && !self.options.is_dry_run
-                && let Err(error) = Box::pin(reviewer.review_indexes()).await
-            {
-                report_failure(error.with_context("cannot organize the global indexes"));
+            let start_time = Instant::now();
+            let mut interval = RENEWAL_INTERVAL;
+            if is_primary.load(Ordering::Relaxed) && !self.options.is_dry_run {
+                match Box::pin(reviewer.review_indexes()).await {
+                    Ok(review) if review.is_unindexed && start_time < first_reviews_end => {
+                        interval = FIRST_REVIEW_INTERVAL;
+                    }
+                    Ok(_) => {}
+                    Err(error) => report_failure(error.with_context("cannot organize the global indexes")),
+                }
             }
-            sleep_until(next_review_time).await;
+            sleep_until(start_time + interval).await;
         }
     }
 }

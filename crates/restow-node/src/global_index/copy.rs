@@ -13,6 +13,16 @@ use restow_types::{CopyReport, GlobalIndexId, KeyRegion, MAX_CONTAINER_ROWS, Par
 
 const COLD_SEGMENT_TIME: Duration = Duration::from_hours(1);
 
+/// How a copy that is not built gets its rows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum BuildRole {
+    Independent,
+    /// It was added during the first build of its index, and has yet to take the finished slices from a donor.
+    Joining,
+    /// It has taken those, and takes each further one.
+    Dependent,
+}
+
 pub struct PartitionCopy {
     pub id: PartitionId,
     pub index: GlobalIndexId,
@@ -31,6 +41,7 @@ pub struct PartitionCopy {
     /// Set by a scan that meets corruption, and cleared once the corrupt segments are removed.
     pub(super) is_suspect: AtomicBool,
     is_built: AtomicBool,
+    build_role: Mutex<BuildRole>,
     /// Set when the disk rejects a write of a fill, and cleared once the copy is built.
     pub(super) is_fill_rejected: AtomicBool,
     /// By [`MaintenanceJob`].
@@ -41,7 +52,12 @@ pub struct PartitionCopy {
 }
 
 impl PartitionCopy {
-    pub(super) fn new(id: PartitionId, index: GlobalIndexId, store: PartitionStore) -> Arc<Self> {
+    pub(super) fn new(
+        id: PartitionId,
+        index: GlobalIndexId,
+        store: PartitionStore,
+        build_role: BuildRole,
+    ) -> Arc<Self> {
         Arc::new(Self {
             id,
             index,
@@ -55,6 +71,7 @@ impl PartitionCopy {
             are_files_loaded: AtomicBool::new(false),
             is_suspect: AtomicBool::new(false),
             is_built: AtomicBool::new(false),
+            build_role: Mutex::new(build_role),
             is_fill_rejected: AtomicBool::new(false),
             job_locks: Default::default(),
             waiting_job_count: AtomicUsize::new(0),
@@ -70,6 +87,23 @@ impl PartitionCopy {
     pub(super) fn set_built(&self, is_built: bool) {
         self.is_built.store(is_built, Ordering::Relaxed);
         self.is_fill_rejected.fetch_and(!is_built, Ordering::Relaxed);
+        if is_built {
+            self.set_build_role(BuildRole::Independent);
+        }
+    }
+
+    pub(super) fn set_build_role(&self, role: BuildRole) {
+        *self.build_role.lock() = role;
+    }
+
+    /// Returns whether it waits for the slices of its primary.
+    pub(super) fn is_dependent(&self) -> bool {
+        *self.build_role.lock() != BuildRole::Independent && !self.is_primary.load(Ordering::Relaxed)
+    }
+
+    /// Its queries would read containers that the other copies cover.
+    pub fn is_joining(&self) -> bool {
+        *self.build_role.lock() == BuildRole::Joining && !self.is_primary.load(Ordering::Relaxed)
     }
 
     pub(super) fn get_job_lock(&self, job: MaintenanceJob) -> &Arc<tokio::sync::Mutex<()>> {

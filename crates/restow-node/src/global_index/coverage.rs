@@ -18,6 +18,14 @@ impl FollowerState {
         self.outline.global_indexes.indexes.iter().find(|index| index.id == copy.index)
     }
 
+    pub(super) fn is_in_first_build_of(&self, copy: &PartitionCopy) -> bool {
+        !copy.is_built() && self.find_index(copy).is_some_and(|index| !index.is_readable())
+    }
+
+    pub(super) fn has_new_range_index(&self) -> bool {
+        self.copies.values().any(|copy| copy.store.layout.order.is_some() && self.is_in_first_build_of(copy))
+    }
+
     fn list_excluded_rows(&self, copy: &PartitionCopy) -> RowIdSet {
         let is_primary = copy.is_primary.load(Ordering::Relaxed);
         self.find_index(copy).map(|index| index.list_excluded_rows(is_primary)).unwrap_or_default()

@@ -18,6 +18,7 @@ use restow_scheduler::WorkerPool;
 use restow_types::{ContainerKey, Error, Manifest, Result, RowIdSet, TableId};
 
 use super::GlobalIndexService;
+use super::build_priority::JobTimer;
 
 const NEW_ROWS_PAGE_LIMIT: PageLimit =
     PageLimit { byte_count: 2 << 20, duration: Duration::from_millis(200) };
@@ -81,8 +82,14 @@ impl GlobalIndexService {
             let (rows, row_counts) = extractor.finish_as_one_batch()?;
             Ok((encode_batches(&[rows])?, row_counts))
         };
-        let (batches, next_cursor) =
-            self.run_extraction(request, NEW_ROWS_PAGE_LIMIT, &self.urgent_workers, encode_rows).await?;
+        let (batches, next_cursor) = self
+            .run_extraction(
+                request,
+                NEW_ROWS_PAGE_LIMIT,
+                (&self.urgent_workers, JobTimer::default()),
+                encode_rows,
+            )
+            .await?;
         let payload = Vec::from_iter(batches.iter().map(|(bytes, _)| &bytes[..])).concat();
         let batches = batches.into_iter().map(|(bytes, row_counts)| (bytes.len(), row_counts)).collect();
         Ok((ExtractedRows { batches, next_cursor }, payload.into()))
@@ -92,6 +99,7 @@ impl GlobalIndexService {
         &self,
         request: ExtractRows,
         duration: Duration,
+        is_deferrable: bool,
     ) -> Result<ExtractedPage> {
         let manifest = request.manifest;
         let limit = PageLimit { byte_count: self.build_bytes / super::shuffle::PAGE_DIVISOR, duration };
@@ -102,8 +110,12 @@ impl GlobalIndexService {
             };
             extractor.finish()?.into_iter().map(encode_cell).collect::<Result<Vec<_>>>()
         };
-        let (batches, next_cursor) =
-            self.run_extraction(request, limit, &self.source_workers, encode_rows).await?;
+        let workers = self.idle_workers.choose_pool(
+            is_deferrable,
+            &self.idle_workers.extractions,
+            &self.source_workers,
+        );
+        let (batches, next_cursor) = self.run_extraction(request, limit, workers, encode_rows).await?;
         Ok(ExtractedPage { manifest, batches: batches.concat(), next_cursor })
     }
 
@@ -112,7 +124,7 @@ impl GlobalIndexService {
         &self,
         request: ExtractRows,
         limit: PageLimit,
-        workers: &WorkerPool,
+        (workers, timer): (&WorkerPool, JobTimer),
         encode_rows: fn(RowExtractor) -> Result<T>,
     ) -> Result<(Vec<T>, Option<ExtractionCursor>)> {
         let table = request.table;
@@ -121,7 +133,7 @@ impl GlobalIndexService {
         let deadline = Instant::now() + MAX_LAG_WAIT;
         let manifest = replica.wait_for_manifest(reference.version, reference.hash, deadline).await?;
         self.run_read_job(workers, replica, move |replica| {
-            extract_page(&request, limit, &manifest, replica, encode_rows)
+            timer.run_job(|| extract_page(&request, limit, &manifest, replica, encode_rows))
         })
         .await
     }

@@ -1,8 +1,8 @@
 //! Gives partitions the rows that they lack: after their creation, a restart, corruption or a missed append.
 //!
-//! A fill takes what it can from a copy that holds the cell, and the rest from the containers (`build`).
+//! A fill takes what it can from a copy that holds the cell (`donors`), and the rest from the containers (`build`).
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
@@ -10,18 +10,15 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures::future::{OptionFuture, try_join_all};
-use rand::seq::SliceRandom;
 use restow_partition::SegmentWriter;
-use restow_protocol::FailoverPolicy;
-use restow_protocol::messages::index_feed::{ListSegments, MAX_ROW_SOURCES, ReadSegmentBlock, RowSource};
+use restow_protocol::messages::index_feed::{MAX_ROW_SOURCES, RowSource};
 use restow_protocol::messages::index_shuffle::ShuffleId;
-use restow_types::{Error, NodeId, Partition, PartitionId, Result, RowIdSet, SegmentHeader};
+use restow_types::{Error, Result, RowIdSet};
 use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 
-use super::merge::SMALL_MERGE_DIVISOR;
+use super::copy::BuildRole;
 use super::{FollowerState, IndexFollower, PartitionCopy, run_while_ok};
-use crate::node::CALL_TIMEOUT;
 use crate::process::metrics::metric;
 
 /// A copy that has fallen behind by at most this many of the table's rows does not wait for another copy's build.
@@ -32,11 +29,10 @@ const MAX_AWAITED_ROWS: u64 = 1 << 23;
 const MAX_AWAITED_TIME: Duration = Duration::from_secs(5);
 const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) const RETRY_DELAY: Duration = Duration::from_millis(500);
-/// A pass over the containers costs as much as copying every partition of the index, so a fill asks a donor that is up but
-/// fails for this long.
-const DONOR_RETRY_PERIOD: Duration = Duration::from_secs(5);
-/// A block has at most 24 MiB.
-const BLOCK_TIMEOUT: Duration = Duration::from_secs(60);
+/// A copy in its first build fetches the new rows that it has missed at most this often.
+const FIRST_BUILD_CATCH_UP_INTERVAL: Duration = Duration::from_secs(1);
+/// The first slices of an index for ranges serve most of its queries, while a lookup needs all. So they take the permits first.
+const LOOKUP_BUILD_DELAY: Duration = Duration::from_millis(100);
 
 /// Adds the same row ids to some partitions of one index, with one pass over the containers.
 pub(super) struct Fill {
@@ -76,11 +72,19 @@ impl IndexFollower {
                 let missing = row_ids.to_difference(contents.get_coverage());
                 let unclaimed = missing.to_difference(&claimed);
                 // Under steady appends some parts are always queued, and queries can wait for those.
-                let is_filling = copy.running_fill_count.load(Ordering::Relaxed) > 0;
+                let fill_count = copy.running_fill_count.load(Ordering::Relaxed);
+                let is_filling = fill_count > 0;
+                // Queries of the newest rows would read the containers of the missed ones until the build has ended.
+                let catches_up_in_build = || {
+                    fill_count == 1
+                        && self.is_queried()
+                        && !copy.is_dependent()
+                        && state.is_in_first_build_of(copy)
+                };
                 if !is_filling && unclaimed.is_empty() && !copy.is_built() {
                     copy.set_built(true);
                     self.merge_wakeup.notify_one();
-                } else if is_filling && !copy.is_built() {
+                } else if is_filling && !copy.is_built() && !catches_up_in_build() {
                     // No query waits, so one later fill takes all the rows that are missed until the running ones end.
                 } else if may_defer && copy.is_built() && !unclaimed.is_empty() {
                     deferral_end.get_or_insert_with(|| {
@@ -90,11 +94,12 @@ impl IndexFollower {
                 } else if !unclaimed.is_empty() {
                     *claimed = claimed.to_union(&unclaimed);
                     copy.running_fill_count.fetch_add(1, Ordering::Relaxed);
-                    groups.entry((copy.index, unclaimed)).or_default().push(copy.clone());
+                    let dependent = copy.is_dependent().then_some(copy.id);
+                    groups.entry((copy.index, unclaimed, dependent)).or_default().push(copy.clone());
                 }
             }
             self.extend_coverage(&state, &mut fills);
-            for ((_, row_ids), copies) in groups {
+            for ((_, row_ids, _), copies) in groups {
                 fills
                     .spawn(Fill { follower: self.clone(), state: state.clone(), copies, row_ids }.run_fill());
             }
@@ -137,6 +142,14 @@ impl Fill {
         while self.follower.service.are_tails_full(self.copies.iter()) {
             tokio::time::sleep(FLUSH_POLL_INTERVAL).await;
         }
+        if let [copy] = &self.copies[..]
+            && copy.is_dependent()
+        {
+            if !self.take_donor_slices(copy).await? {
+                copy.set_build_role(BuildRole::Independent);
+            }
+            return Ok(());
+        }
         let sources = self.list_sources(&self.row_ids).await?;
         if sources.is_empty() {
             // The rows have expired, or the lineage has changed.
@@ -167,10 +180,19 @@ impl Fill {
         self.bypass_copies();
         let service = &self.follower.service;
         if let Some(shuffle) = self.find_shuffle() {
+            if self.copies[0].store.layout.order.is_none() && self.state.has_new_range_index() {
+                tokio::time::sleep(LOOKUP_BUILD_DELAY).await;
+            }
             return self.read_containers(&self.copies, Some(shuffle), &service.build_permits).await;
         }
         if is_catch_up {
-            return self.catch_up().await;
+            self.catch_up().await?;
+            if self.copies.iter().all(|copy| {
+                copy.running_fill_count.load(Ordering::Relaxed) > 1 && self.state.is_in_first_build_of(copy)
+            }) {
+                tokio::time::sleep(FIRST_BUILD_CATCH_UP_INTERVAL).await;
+            }
+            return Ok(());
         }
         self.read_copies_or_containers(None).await
     }
@@ -195,7 +217,7 @@ impl Fill {
         self.follower.coverage_changes.send_replace(());
     }
 
-    async fn catch_up(&self) -> Result<()> {
+    pub(super) async fn catch_up(&self) -> Result<()> {
         self.read_containers(&self.copies, None, &self.follower.service.catch_up_permits).await
     }
 
@@ -220,12 +242,16 @@ impl Fill {
         self.run_write_job(write).await
     }
 
-    async fn run_write_job<T: Send + 'static>(
+    pub(super) async fn run_write_job<T: Send + 'static>(
         &self,
         job: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let service = &self.follower.service;
-        service.run_write_job(&service.build_workers, job).await
+        let is_deferrable = self.state.is_build_deferrable(self.copies[0].index);
+        let idle_workers = &service.idle_workers;
+        let (workers, timer) =
+            idle_workers.choose_pool(is_deferrable, &idle_workers.writes, &service.build_workers);
+        service.run_write_job(workers, move || timer.run_job(job)).await
     }
 
     pub(super) async fn finish_segments(
@@ -249,7 +275,7 @@ impl Fill {
     }
 
     /// Fails once the disk is full, or none of the partitions is on this node any more.
-    fn check_writable(&self, byte_count: usize) -> Result<()> {
+    pub(super) fn check_writable(&self, byte_count: usize) -> Result<()> {
         let state = self.follower.get_state();
         let mut current_copies = state.iter().flat_map(|state| state.copies.values());
         if !current_copies.any(|current| self.copies.iter().any(|copy| Arc::ptr_eq(copy, current))) {
@@ -258,98 +284,5 @@ impl Fill {
         self.follower.service.check_fill_write(byte_count as u64).inspect_err(|_| {
             self.copies.iter().for_each(|copy| copy.is_fill_rejected.store(true, Ordering::Relaxed));
         })
-    }
-
-    /// Copies segments from a partition whose cell contains that of `copy`. Returns whether that added any rows.
-    async fn read_other_copy(&self, copy: &Arc<PartitionCopy>) -> Result<bool> {
-        let node = &self.follower.service.node;
-        let table = self.follower.table;
-        let partitions = self.state.outline.global_indexes.iter_partitions();
-        let partitions = partitions
-            .filter(|(index, it)| index.id == copy.index && it.cell.contains_cell(&copy.store.cell));
-        let mut donors =
-            Vec::from_iter(partitions.flat_map(|(_, it)| it.nodes.iter().map(move |node| (it, *node))));
-        donors.retain(|(it, donor)| it.is_readable() && (it.id, *donor) != (copy.id, node.id));
-        donors.shuffle(&mut rand::rng());
-        donors.sort_by_key(|(_, donor)| (*donor != node.id, node.pool.is_suspected(*donor)));
-        let deadline = Instant::now() + DONOR_RETRY_PERIOD;
-        let mut donors = VecDeque::from_iter(donors.into_iter().map(|donor| (donor, Instant::now())));
-        while let Some(((partition, donor), call_time)) = donors.pop_front() {
-            sleep_until(call_time.into()).await;
-            let request =
-                ListSegments { table, lineage: self.state.outline.summary.lineage, partition: partition.id };
-            let response = tokio::time::timeout(CALL_TIMEOUT, node.pool.call(donor, &request)).await;
-            let mut has_added_rows = false;
-            let mut has_failed = !matches!(response, Ok(Ok(_)));
-            for header in response.into_iter().flatten().flatten() {
-                let row_ids = header.row_ids.to_intersection(&self.row_ids);
-                let row_ids = row_ids.to_difference(copy.store.get_contents().get_coverage());
-                // The next listing has the rows of a segment that the donor has just merged.
-                if !row_ids.is_empty() {
-                    let is_copied = self.copy_segment(copy, partition, donor, &header, row_ids).await.is_ok();
-                    has_added_rows |= is_copied;
-                    has_failed |= !is_copied;
-                }
-            }
-            if has_added_rows {
-                return Ok(true);
-            }
-            self.check_writable(0)?;
-            if has_failed && !node.pool.is_suspected(donor) && Instant::now() < deadline {
-                donors.push_back(((partition, donor), Instant::now() + RETRY_DELAY));
-            }
-        }
-        Ok(false)
-    }
-
-    async fn copy_segment(
-        &self,
-        copy: &Arc<PartitionCopy>,
-        partition: &Partition,
-        donor: NodeId,
-        header: &SegmentHeader,
-        row_ids: RowIdSet,
-    ) -> Result<()> {
-        let service = &self.follower.service;
-        let is_verbatim = partition.id == copy.id && row_ids == header.row_ids;
-        // The newest segments overlap the rows that the copy has been fed, and must not wait for another copy's build.
-        let is_small = header.decoded_bytes <= service.build_bytes as u64 / SMALL_MERGE_DIVISOR;
-        let _permit = if is_verbatim || is_small { None } else { service.acquire_build_memory().await };
-        let mut writer = copy.store.create_writer();
-        for descriptor in &header.manifest.blocks {
-            self.check_writable(descriptor.fingerprint.length as usize)?;
-            let bytes = self.follower.read_segment_block(partition.id, donor, header, descriptor.id).await?;
-            let copy = copy.clone();
-            let descriptor = descriptor.clone();
-            let row_ids = row_ids.clone();
-            let add_block = move || {
-                match is_verbatim {
-                    true => writer.copy_block(&descriptor, bytes)?,
-                    false => writer.copy_block_rows(&descriptor, bytes, &copy.store.cell, &row_ids)?,
-                }
-                Ok(writer)
-            };
-            writer = self.run_write_job(add_block).await?;
-            if writer.get_pending_bytes() >= service.build_bytes {
-                writer = self.write_run(writer).await?;
-            }
-        }
-        self.finish_segments(std::slice::from_ref(copy), vec![writer], &row_ids).await
-    }
-}
-
-impl IndexFollower {
-    pub(super) async fn read_segment_block(
-        &self,
-        partition: PartitionId,
-        donor: NodeId,
-        header: &SegmentHeader,
-        block: restow_types::BlockId,
-    ) -> Result<bytes::Bytes> {
-        let request = ReadSegmentBlock { table: self.table, partition, segment: header.manifest.hash, block };
-        let pool = &self.service.node.pool;
-        let donors = [donor];
-        let call = pool.call_any_node(&donors, FailoverPolicy::default(), &request);
-        Ok(tokio::time::timeout(BLOCK_TIMEOUT, call).await.map_err(Error::unavailable)??.0.1)
     }
 }

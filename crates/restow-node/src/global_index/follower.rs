@@ -18,6 +18,8 @@ use restow_types::{Error, GlobalIndex, GlobalIndexId, GroupId, PartitionId, Resu
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
+use super::copy::BuildRole;
+use super::donors::list_building_nodes;
 use super::pushed_rows::PartQueue;
 use super::{GlobalIndexService, PartitionCopy, run_while_ok};
 use crate::node::CALL_TIMEOUT;
@@ -325,7 +327,9 @@ impl IndexFollower {
                     let path = get_partition_directory(&directory, partition.id);
                     let store =
                         PartitionStore::new(layout.clone(), partition.cell.clone(), fingerprint, path);
-                    PartitionCopy::new(partition.id, index.id, store)
+                    let is_dependent = !list_building_nodes(index, partition).contains(&own_id);
+                    let role = if is_dependent { BuildRole::Joining } else { BuildRole::Independent };
+                    PartitionCopy::new(partition.id, index.id, store, role)
                 };
                 let copy = existing.unwrap_or_else(create_copy);
                 copy.is_primary.store(partition.get_primary_node() == own_id, Ordering::Relaxed);

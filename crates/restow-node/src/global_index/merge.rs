@@ -232,9 +232,7 @@ impl IndexFollower {
 impl FollowerState {
     /// A first build gains more from the cores and the memory than a merge does.
     fn is_in_first_build(&self) -> bool {
-        self.outline.global_indexes.indexes.iter().any(|index| {
-            !index.is_readable() && self.copies.values().any(|it| it.index == index.id && !it.is_built())
-        })
+        self.copies.values().any(|copy| self.is_in_first_build_of(copy))
     }
 }
 

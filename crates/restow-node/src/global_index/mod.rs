@@ -1,14 +1,16 @@
 //! Keeps this node's partitions of global indexes. docs/global-indexes.md describes the design.
 //!
 //! Each table with partitions here has a `follower`, which reads its versions. `feed` pushes the rows of appends through
-//! `feed_links` to the `pushed_rows` of each node. `fill` copies the rows that a partition lacks from other copies or, through `build` and `shuffle`, from the
+//! `feed_links` to the `pushed_rows` of each node. `fill` copies the rows that a partition lacks from `donors` or, through `build` and `shuffle`, from the
 //! containers, and `merge` keeps its segments few. `query::partition_scan` serves the queries, and `key_search` helps the
 //! lookups that wait for a first build.
 
 mod build;
+mod build_priority;
 mod copy;
 mod coverage;
 mod disk_health;
+mod donors;
 mod extraction;
 mod fan_out;
 mod feed;
@@ -36,18 +38,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
-use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use restow_protocol::messages::global_index::{
     ReadIndexReport, ReadStaleOutline, RelayStaleOutline, SamplePartition,
 };
-use restow_protocol::messages::index_feed::{ListSegments, ReadSegmentBlock};
 use restow_protocol::{Request, Router};
 use restow_scheduler::{Priority, WorkerPool, get_core_count};
 use restow_state::table::TableOutline;
 use restow_types::{
-    Error, ErrorKind, GroupId, NodeId, NodeIndexReport, PartitionId, PartitionSample, Result, SegmentHeader,
-    TableId, TableVersion,
+    Error, ErrorKind, GroupId, NodeId, NodeIndexReport, PartitionId, PartitionSample, Result, TableId,
+    TableVersion,
 };
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -92,6 +92,7 @@ pub struct GlobalIndexService {
     /// For other nodes' builds, which this node's own must not delay.
     source_workers: WorkerPool,
     build_workers: WorkerPool,
+    idle_workers: build_priority::IdleWorkers,
     /// For flushes and small merges. Each query pays for a backlog of them, so they wait for no build.
     maintenance_workers: WorkerPool,
     /// For the same while they are behind. They have the priority of the appends that cause them.
@@ -122,10 +123,12 @@ impl GlobalIndexService {
         let thread_count = node.memory_limit.limit_thread_count(get_core_count());
         let share_bytes = node.memory_limit.get_share(MemoryUse::PartitionBuilds);
         let build_bytes = (share_bytes - ZONE_RESERVE_BYTES) as usize;
+        let host_node_count = count_nodes_on_host(&node.config, node.id);
+        let idle_thread_count = thread_count.min(get_core_count().div_ceil(host_node_count));
         let service = Arc::new(Self {
             build_bytes,
             new_row_bytes: share_bytes as usize,
-            pacer: pacing::CallPacer::new(count_nodes_on_host(&node.config, node.id), get_core_count()),
+            pacer: pacing::CallPacer::new(host_node_count, get_core_count()),
             feed_routes: feed::RouteCache::default(),
             links: feed_links::FeedLinks::new(node.pool.clone(), node.id, share_bytes as usize / 2, false),
             bulk_links: feed_links::FeedLinks::new(node.pool.clone(), node.id, share_bytes as usize, true),
@@ -146,6 +149,7 @@ impl GlobalIndexService {
                 .with_thread_setup(restow_format::lower_thread_read_priority),
             build_workers: WorkerPool::new("partition build", Priority::Low, thread_count)
                 .with_thread_setup(restow_format::lower_thread_read_priority),
+            idle_workers: build_priority::IdleWorkers::new(idle_thread_count),
             maintenance_workers: WorkerPool::new(
                 "partition maintenance",
                 Priority::Low,
@@ -241,27 +245,6 @@ impl GlobalIndexService {
             .pool
             .call_leader(GroupId::Table(table), &replicas, request, Instant::now() + CALL_TIMEOUT)
             .await
-    }
-
-    async fn list_segments(self: Arc<Self>, request: ListSegments) -> Result<Vec<SegmentHeader>> {
-        let state =
-            self.find_state(request.table).filter(|state| state.outline.summary.lineage == request.lineage);
-        let copy = state.and_then(|state| state.copies.get(&request.partition).cloned());
-        let copy = copy.ok_or_else(|| self.create_missing_copy_error(request.partition))?;
-        Ok(copy.store.get_contents().get_segments().iter().map(|segment| segment.to_header()).collect())
-    }
-
-    async fn read_segment_block(self: Arc<Self>, request: ReadSegmentBlock) -> Result<((), Bytes)> {
-        let copy = self.find_copy(request.table, request.partition)?;
-        let contents = copy.store.get_contents();
-        let mut segments = contents.get_segments().iter().map(|segment| &segment.blocks);
-        let blocks = segments.find(|blocks| blocks.manifest.hash == request.segment);
-        let (blocks, block) = blocks
-            .and_then(|blocks| Some((blocks.clone(), blocks.manifest.find_block(request.block)?.clone())))
-            .ok_or_else(|| Error::unavailable(format!("segment {} has been merged", request.segment)))?;
-        // Another copy's tail waits for a buffered segment, which needs no disk.
-        let workers = if blocks.buffer_time.is_some() { &self.urgent_workers } else { &self.source_workers };
-        workers.run_job(move || Ok(((), blocks.read_block(&block)?.bytes))).await
     }
 
     /// Reads the table's version if this node's indexes are older than `indexes_version`.

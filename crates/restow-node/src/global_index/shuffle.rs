@@ -17,6 +17,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::GlobalIndexService;
+use super::donors::list_building_nodes;
 use super::extraction::ExtractedPage;
 use super::shared_page::{PageMemory, SharedPage};
 use super::shuffle_buffer::{PageKey, PageLookup, ShuffleBuffer};
@@ -53,6 +54,7 @@ struct Shuffle {
     /// Has all the cells of the index.
     targets: Arc<[ExtractionTarget]>,
     buffer: Mutex<ShuffleBuffer<PageFuture>>,
+    is_deferrable: bool,
 }
 
 /// One call of [`ShuffleRows`].
@@ -91,7 +93,8 @@ impl ShuffleCall<'_> {
         }
         count_page("own");
         let request = self.create_extraction(source, cursor, Arc::new([self.request.target.clone()]));
-        self.service.extract_build_page(request, OWN_PAGE_DURATION).await.map(Some)
+        let is_deferrable = self.shuffle.as_ref().is_some_and(|(shuffle, _)| shuffle.is_deferrable);
+        self.service.extract_build_page(request, OWN_PAGE_DURATION, is_deferrable).await.map(Some)
     }
 
     /// Returns `None` if the page is no longer shared.
@@ -175,7 +178,10 @@ impl GlobalIndexService {
         let _permit = self.shuffles.extraction_permits.acquire().await;
         count_page("all");
         let evict_page = || shuffle.buffer.lock().evict_page(&key);
-        let page = self.extract_build_page(request, Duration::MAX).await.inspect_err(|_| evict_page())?;
+        let page = self
+            .extract_build_page(request, Duration::MAX, shuffle.is_deferrable)
+            .await
+            .inspect_err(|_| evict_page())?;
         let byte_count = page.sum_bytes();
         shuffle.buffer.lock().record_extraction(&key, byte_count);
         if let Some(permit) = self.shuffles.memory.try_reserve(byte_count) {
@@ -213,13 +219,16 @@ impl GlobalIndexService {
         };
         let start_shuffle = || {
             let partitions = HashSet::<_>::from_iter(index.partitions.iter().map(|partition| partition.id));
-            let readers = HashSet::<_>::from_iter(index.partitions.iter().flat_map(|it| &it.nodes).copied());
+            let readers = HashSet::<_>::from_iter(
+                index.partitions.iter().flat_map(|it| list_building_nodes(index, it)),
+            );
             let readers = Vec::from_iter(readers);
             let cycle_duration = self.pacer.get_cycle_duration(readers.len());
             let max_bytes = self.build_bytes * BUFFER_FACTOR;
             let shuffle = Arc::new(Shuffle {
                 targets: state.list_targets(|partition| partitions.contains(&partition)).1,
                 buffer: Mutex::new(ShuffleBuffer::new(&readers, max_bytes, cycle_duration, Instant::now())),
+                is_deferrable: state.is_build_deferrable(index.id),
             });
             tokio::spawn(self.clone().remove_idle_shuffle((table, id), shuffle.clone()));
             shuffle

@@ -185,7 +185,7 @@ impl QueryService {
             let mut contents = copy.store.get_contents();
             while !contents.get_coverage().contains_set(row_ids) {
                 let is_built = copy.is_built();
-                if !is_built && !request.accepts_unbuilt_copies {
+                if !is_built && (!request.accepts_unbuilt_copies || copy.is_joining()) {
                     return Err(create_error());
                 }
                 let late_ids =

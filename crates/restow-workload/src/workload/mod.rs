@@ -113,6 +113,13 @@ impl Workload {
         }
     }
 
+    /// Returns whether `query` is a region query of the newest day of a table with about `row_count` rows.
+    pub fn is_newest_region(&self, query: &Query, row_count: u64) -> bool {
+        let min_end_time =
+            self.generator.get_arrival_time(row_count) - SECONDS_PER_DAY * MICROSECONDS_PER_SECOND / 2;
+        matches!(query, Query::Region(window) if window.end_time >= min_end_time)
+    }
+
     pub fn draw_table_scan(random: &mut ChaCha8Rng) -> Query {
         Query::TableScan {
             humidity_weight: f64::from(random.random_range(100..500)) / 1000.0,

@@ -113,6 +113,39 @@ async fn an_index_serves_before_its_first_build_has_ended() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn copies_that_join_a_first_build_read_containers_only_without_their_primary() {
+    let mut fixture = start_with_rows().await;
+    let snapshot = fixture.get_snapshot().await;
+    let change = fixture.plan_index([1, 2, 3, 4].map(|id| vec![NodeId(id)])).await;
+    fixture.client.change_global_indexes(snapshot.id, snapshot.version, vec![change]).await.unwrap();
+    let wait_for_copies = async |fixture: &Fixture, expected_count: usize| {
+        wait_until(&format!("{expected_count} copies are built"), async || {
+            check_query(&fixture.client, LOOKUP).await;
+            let statuses = fixture.client.describe_global_indexes(&*fixture.get_snapshot().await).await;
+            statuses[0].copies.iter().flatten().filter(|(_, copy)| copy.is_built).count() == expected_count
+        })
+        .await;
+    };
+    let set_nodes = async |fixture: &Fixture, position: usize, ids: &[u32]| {
+        let snapshot = fixture.get_snapshot().await;
+        let partition = snapshot.global_indexes.indexes[0].partitions[position].id;
+        let change =
+            GlobalIndexChange::SetNodes { partition, nodes: ids.iter().copied().map(NodeId).collect() };
+        fixture.client.change_global_indexes(snapshot.id, snapshot.version, vec![change]).await.unwrap();
+    };
+    wait_for_copies(&fixture, 4).await;
+    let extraction_counts = fixture.count_requests("index.shuffle_rows").await;
+    set_nodes(&fixture, 1, &[1, 2, 3]).await;
+    wait_for_copies(&fixture, 6).await;
+    assert_eq!(fixture.count_requests("index.shuffle_rows").await, extraction_counts);
+    fixture.cluster.kill_node(3);
+    set_nodes(&fixture, 3, &[1, 4]).await;
+    wait_for_copies(&fixture, 6).await;
+    wait_for_access_path(&fixture, RANGE, (4, 0)).await;
+    assert!(!fixture.get_snapshot().await.global_indexes.indexes[0].is_readable());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_copy_that_is_built_again_answers_for_its_newest_rows() {
     let fixture = start_with_index().await;
     let partition = fixture.list_partitions().await[1].id;
