@@ -38,7 +38,11 @@ const MISSED_REVIEWS_PER_NODE: u32 = 2;
 const MAX_MISSED_REVIEWS: u32 = 20;
 /// It must also have been missing for as long as replacing a node's copies takes, up to this. A restart then costs none.
 const MAX_REPLACEMENT_DELAY: Duration = Duration::from_mins(10);
-/// A new index gets further copies once all but this share of its partitions are built, so a slow node delays only its own.
+/// The only copy with a partition's old rows stays this many times as long, but longer than the others only up to the
+/// maximum. Its successor needs a pass over the containers, on the disks that its queries read meanwhile.
+const COMPLETE_COPY_DELAY_FACTOR: u32 = 10;
+const MAX_COMPLETE_COPY_DELAY: Duration = Duration::from_mins(1);
+/// A new index is activated once all but this share of its partitions are built, so a slow node delays only its own.
 const LATE_PARTITION_DIVISOR: usize = 40;
 /// A partition's load is known this long after its last change.
 const SETTLING_TIME: Duration = Duration::from_secs(8);
@@ -162,6 +166,8 @@ struct Review<'a> {
     partitions: Vec<PlannedPartition<'a>>,
     /// Without the failed ones.
     nodes: BTreeMap<NodeId, PlannedNode>,
+    /// The failed ones that keep the copies which alone have old rows.
+    awaited_nodes: HashSet<NodeId>,
     /// That of the copies' queries alone.
     mean_load: f64,
     byte_count: u64,
@@ -264,8 +270,19 @@ impl Balancer {
             }
         }));
         let mean_load = partitions.iter().map(|it| it.recent_load).sum::<f64>() / nodes.len().max(1) as f64;
-        let mut review =
-            Review { partitions, nodes, mean_load, byte_count: 0, max_bytes, plan: BalancePlan::default() };
+        let complete_copy_delay =
+            (replacement_delay * COMPLETE_COPY_DELAY_FACTOR).min(MAX_COMPLETE_COPY_DELAY);
+        let awaited = self.missed_reviews.iter().filter(|(_, (_, time))| now < *time + complete_copy_delay);
+        let awaited_nodes = awaited.map(|(node, _)| *node).collect();
+        let mut review = Review {
+            partitions,
+            nodes,
+            awaited_nodes,
+            mean_load,
+            byte_count: 0,
+            max_bytes,
+            plan: BalancePlan::default(),
+        };
         (0..review.partitions.len()).for_each(|position| review.account_copies(position, true));
         review
     }
@@ -341,7 +358,12 @@ impl Review<'_> {
         for position in 0..self.partitions.len() {
             let partition = &self.partitions[position];
             let mut nodes = partition.nodes.clone();
-            nodes.retain(|node| self.nodes.contains_key(node) && !partition.rejecting_nodes.contains(node));
+            let is_awaited =
+                |node: &NodeId| self.awaited_nodes.contains(node) && partition.is_only_complete_copy(*node);
+            nodes.retain(|node| {
+                (self.nodes.contains_key(node) || is_awaited(node))
+                    && !partition.rejecting_nodes.contains(node)
+            });
             if partition.is_taken || nodes.len() == partition.nodes.len() {
                 continue;
             }

@@ -100,6 +100,17 @@ impl Simulation {
             partitions.flat_map(|(_, it)| it.nodes.iter().map(|node| (it.id, *node))).collect();
     }
 
+    fn leave_old_rows_to_primaries(&mut self) {
+        let index = &mut self.indexes.indexes[0];
+        let rows = PrimaryOnlyRows {
+            row_ids: Default::default(),
+            statistics: Default::default(),
+            lineage: Default::default(),
+        };
+        index.primary_only_rows = Some(Arc::new(rows));
+        self.balancer.secondary_shares.insert(index.id, 0.25);
+    }
+
     fn list_copies(&self, node: NodeId) -> Vec<CopyReport> {
         let partitions = self.indexes.iter_partitions().filter(|(_, it)| it.nodes.contains(&node));
         let create_report = |partition: &Partition| {
@@ -235,6 +246,27 @@ fn a_node_with_large_copies_keeps_them_during_a_restart_and_loses_them_after_min
 }
 
 #[test]
+fn a_node_keeps_the_only_copies_of_old_rows_longer_than_its_other_copies() {
+    let mut simulation = Simulation::start(0.0);
+    simulation.byte_scale = 40_000;
+    simulation.leave_old_rows_to_primaries();
+    let count_primaries = |simulation: &Simulation| {
+        let partitions = simulation.indexes.indexes[0].partitions.iter();
+        partitions.filter(|it| it.get_primary_node() == NodeId(0) && it.nodes.len() > 1).count()
+    };
+    simulation.run_reviews(60);
+    let primary_count = count_primaries(&simulation);
+    let copy_count = simulation.list_copies(NodeId(0)).len();
+    assert!(primary_count > 0);
+    simulation.unresponsive_node_count = 1;
+    simulation.run_reviews(10);
+    assert!(simulation.list_copies(NodeId(0)).len() < copy_count);
+    assert_eq!(count_primaries(&simulation), primary_count);
+    simulation.run_reviews(40);
+    assert_eq!(count_primaries(&simulation), 0);
+}
+
+#[test]
 fn a_full_budget_makes_room_for_a_moved_region_and_for_a_hot_point() {
     let mut hot_point_loads = Vec::from_iter(create_zipf_loads(0).into_iter().map(|load| load / 2.0));
     hot_point_loads[PARTITION_COUNT - 1] += TOTAL_LOAD / 2.0;
@@ -334,14 +366,7 @@ fn short_secondary_copies_give_each_partition_two_racks_and_keep_the_primaries_i
     let get_rack = |node: &NodeId| node.0 % 10;
     simulation.balancer.racks =
         (0..NODE_COUNT).map(NodeId).map(|node| (node, get_rack(&node).to_string())).collect();
-    let index = &mut simulation.indexes.indexes[0];
-    let rows = PrimaryOnlyRows {
-        row_ids: Default::default(),
-        statistics: Default::default(),
-        lineage: Default::default(),
-    };
-    index.primary_only_rows = Some(Arc::new(rows));
-    simulation.balancer.secondary_shares.insert(index.id, 0.25);
+    simulation.leave_old_rows_to_primaries();
     let list_primaries = |simulation: &Simulation| {
         Vec::from_iter(simulation.indexes.indexes[0].partitions.iter().map(Partition::get_primary_node))
     };
