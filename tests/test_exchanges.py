@@ -161,6 +161,8 @@ LARGE_QUERIES = [
     "SELECT count(*), sum(a.id - b.id) FROM {t} a JOIN {t} b ON a.key = b.id",
     "SELECT sum(n % 1000 * id) FROM (SELECT id, rank() OVER (ORDER BY greatest(key, 1000000)) AS n FROM {t})",
     "SELECT id FROM {t} ORDER BY key + 1, id DESC LIMIT 5 OFFSET 5000000",
+    # The first few pages of each node cover most of these rows.
+    "SELECT count(DISTINCT key * 7919) FROM {t} WHERE id < 2400000",
 ]
 
 
@@ -181,6 +183,13 @@ def test_a_large_query_moves_to_the_nodes_by_itself(client, engine, large_rows, 
     query = query.format(t="exchanged")
     assert_same_values(client.sql(query).to_arrow(), engine.sql(query).to_arrow_table(), query)
     assert "on the nodes" in explain_query(client, query)
+
+
+def test_a_sort_of_a_whole_large_table_moves_to_the_nodes(client, large_rows):
+    query = "SELECT id FROM exchanged ORDER BY key DESC"
+    expected = large_rows.sort_by([("key", "descending"), ("id", "ascending")]).column("id")
+    assert client.sql(query).to_arrow().column("id") == expected
+    assert "partitioned by ranges" in explain_query(client, query)
 
 
 def test_a_small_query_of_a_large_table_stays_in_the_client(client, large_rows):

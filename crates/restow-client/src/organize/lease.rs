@@ -99,6 +99,8 @@ impl Reviewer {
                         interval = FIRST_REVIEW_INTERVAL;
                     }
                     Ok(_) => {}
+                    // The next review plans again, after the change of another client or a purge.
+                    Err(error) if error.kind == ErrorKind::Conflict => {}
                     Err(error) => report_failure(error.with_context("cannot organize the global indexes")),
                 }
             }
