@@ -100,6 +100,17 @@ impl Simulation {
             partitions.flat_map(|(_, it)| it.nodes.iter().map(|node| (it.id, *node))).collect();
     }
 
+    fn leave_old_rows_to_primaries(&mut self) {
+        let index = &mut self.indexes.indexes[0];
+        let rows = PrimaryOnlyRows {
+            row_ids: Default::default(),
+            statistics: Default::default(),
+            lineage: Default::default(),
+        };
+        index.primary_only_rows = Some(Arc::new(rows));
+        self.balancer.secondary_shares.insert(index.id, 0.25);
+    }
+
     fn list_copies(&self, node: NodeId) -> Vec<CopyReport> {
         let partitions = self.indexes.iter_partitions().filter(|(_, it)| it.nodes.contains(&node));
         let create_report = |partition: &Partition| {
@@ -235,6 +246,27 @@ fn a_node_with_large_copies_keeps_them_during_a_restart_and_loses_them_after_min
 }
 
 #[test]
+fn a_node_keeps_the_only_copies_of_old_rows_longer_than_its_other_copies() {
+    let mut simulation = Simulation::start(0.0);
+    simulation.byte_scale = 40_000;
+    simulation.leave_old_rows_to_primaries();
+    let count_primaries = |simulation: &Simulation| {
+        let partitions = simulation.indexes.indexes[0].partitions.iter();
+        partitions.filter(|it| it.get_primary_node() == NodeId(0) && it.nodes.len() > 1).count()
+    };
+    simulation.run_reviews(60);
+    let primary_count = count_primaries(&simulation);
+    let copy_count = simulation.list_copies(NodeId(0)).len();
+    assert!(primary_count > 0);
+    simulation.unresponsive_node_count = 1;
+    simulation.run_reviews(10);
+    assert!(simulation.list_copies(NodeId(0)).len() < copy_count);
+    assert_eq!(count_primaries(&simulation), primary_count);
+    simulation.run_reviews(40);
+    assert_eq!(count_primaries(&simulation), 0);
+}
+
+#[test]
 fn a_full_budget_makes_room_for_a_moved_region_and_for_a_hot_point() {
     let mut hot_point_loads = Vec::from_iter(create_zipf_loads(0).into_iter().map(|load| load / 2.0));
     hot_point_loads[PARTITION_COUNT - 1] += TOTAL_LOAD / 2.0;
@@ -334,14 +366,7 @@ fn short_secondary_copies_give_each_partition_two_racks_and_keep_the_primaries_i
     let get_rack = |node: &NodeId| node.0 % 10;
     simulation.balancer.racks =
         (0..NODE_COUNT).map(NodeId).map(|node| (node, get_rack(&node).to_string())).collect();
-    let index = &mut simulation.indexes.indexes[0];
-    let rows = PrimaryOnlyRows {
-        row_ids: Default::default(),
-        statistics: Default::default(),
-        lineage: Default::default(),
-    };
-    index.primary_only_rows = Some(Arc::new(rows));
-    simulation.balancer.secondary_shares.insert(index.id, 0.25);
+    simulation.leave_old_rows_to_primaries();
     let list_primaries = |simulation: &Simulation| {
         Vec::from_iter(simulation.indexes.indexes[0].partitions.iter().map(Partition::get_primary_node))
     };
@@ -380,6 +405,40 @@ fn a_new_index_is_activated_without_its_last_partitions_unless_it_replaces_anoth
         let plan = Balancer::default().plan_changes(&simulation.indexes, &reports, MAX_BYTES, simulation.now);
         let is_activated = plan.changes.contains(&GlobalIndexChange::Activate { partition: change });
         assert_eq!(is_activated, is_expected, "{late_count} late partitions");
+    }
+}
+
+#[test]
+fn only_the_hot_partitions_of_a_first_build_get_copies_and_only_if_those_will_fit() {
+    for (final_container_count, expected_copy_count) in [(10, 3), (100, 1)] {
+        let mut simulation = Simulation::start(0.0);
+        simulation.indexes.indexes.truncate(1);
+        let index = &mut simulation.indexes.indexes[0];
+        let hot_id = index.partitions[0].id;
+        for partition in &mut index.partitions {
+            partition.state = PartitionState::Building(hot_id);
+            partition.set_nodes(vec![partition.nodes[0]]);
+        }
+        let create_report = |node| {
+            let mut copies = simulation.list_copies(node);
+            for copy in &mut copies {
+                copy.is_built = false;
+                copy.container_count = 1;
+                copy.size.byte_count = PARTITION_BYTES / 10;
+                copy.recent_load = if copy.partition == hot_id { 0.8 } else { 0.01 };
+            }
+            NodeIndexReport { copies, has_space: true, ..Default::default() }
+        };
+        let reports = (0..NODE_COUNT).map(NodeId).map(|node| (node, Some(create_report(node)))).collect();
+        let mut balancer = Balancer::default();
+        balancer.container_counts.insert(GlobalIndexId(0), final_container_count);
+        let plan = balancer.plan_changes(&simulation.indexes, &reports, MAX_BYTES, simulation.now);
+        let copy_count = match &plan.changes[..] {
+            [] => 1,
+            [GlobalIndexChange::SetNodes { partition, nodes }] if *partition == hot_id => nodes.len(),
+            changes => panic!("{changes:?}"),
+        };
+        assert_eq!(copy_count, expected_copy_count, "{final_container_count} containers");
     }
 }
 
