@@ -28,8 +28,27 @@ A grouping of 8 million rows in one container took 0.14 CPU seconds at first and
 `rows_scanned` includes the rows of cached blocks.
 
 The aim for a refresh was 5% of the first run's CPU time. On 60 million rows and 12 nodes, a dashboard of the whole table took 1,498 ms, then 141 ms, and about 21 ms
-(1.4%) from its third run. One of a moving week took 977 ms and then about 175 ms (18%), which misses the aim. The likely cause, not confirmed, is the first limit below.
+(1.4%) from its third run. One of a moving week took 977 ms and then about 175 ms (18%), which misses the aim.
+
+## Blocks that span a bound
+
+Some rows arrive a day late, so each container spans 25 hours, and the start of a week divided about 16 of its 112 containers.
+
+| Option | Outcome |
+|---|---|
+| An entry that stays valid until the bound passes a row | Not used. It fails as late rows get more frequent, and always for a block that is ordered by another column. |
+| Groups for each interval of time | Not used. It multiplies the entries' size and the cost of the first run. |
+| An entry for the rows from the next of 32 to 64 fixed times of the block, and a scan of the rows before that time | Chosen. It still tests every time of the block, and aggregates few rows. |
+
+A cursor cannot resume only some rows of a zone. So if the second scan does not end within a page, both results are dropped, and the block is scanned as a whole.
+
+`bench/measure_dashboards.py`, 36 million rows, 6 nodes on a busy machine, and a week that moves by a minute; CPU time, one run each:
+
+| | First three runs, ms | Mean of the next 28 |
+|---|---|---|
+| Before | 695; 467; 394 | 113 ms (16.2%) |
+| After | 695; 230; 80 | 19.5 ms (2.8%) |
 
 ## Limits
 
-A block that is ordered by another column than time spans the bounds of a moving range, and is scanned. Exchanges do not read the cache.
+A page that ends inside a block caches nothing of it, so the second and third runs still cost more. A block is divided only for filters of times, strings and booleans. Exchanges do not read the cache.

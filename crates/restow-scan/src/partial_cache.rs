@@ -2,9 +2,10 @@
 //! time range. See journal/cached-aggregates.md.
 //!
 //! An entry is a fact about immutable bytes, so nothing invalidates it. Its key has the block's hash and the plan without
-//! its time bounds. It is stored and used only for a block whose every row is visible and within those bounds.
+//! its time bounds. It is stored and used only for a block whose every row is visible. If the block spans a bound, the entry has
+//! the rows up to the next of a few fixed times, which are in its key, and a scan reads the rest.
 
-use std::cmp::Ordering;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
@@ -23,9 +24,24 @@ pub(crate) const MIN_CACHED_ROWS: u64 = 16 << 10;
 const MAX_BYTES_PER_ROW: f64 = 0.5;
 /// Each page would hash a larger plan.
 const MAX_PLAN_BYTES: usize = 16 << 10;
+/// The times of a block are divided into at most this many intervals. A bound that moves into another one needs a new entry.
+const MAX_INTERVAL_COUNT: u64 = 64;
 
-/// The plan's hash, the block's hash, and the `_row_id` of the block's local offset 0.
-pub(crate) type GroupKey = (ContentHash, ContentHash, i64);
+/// The plan's hash, the block's hash, the `_row_id` of the block's local offset 0, and the rows of the block unless the entry
+/// has all.
+pub(crate) type GroupKey = (ContentHash, ContentHash, i64, Option<TimeRange>);
+/// The rows with one of these values in a column.
+pub(crate) type TimeRange = (ColumnId, RangeInclusive<i64>);
+
+/// The rows of a block that are within the time bounds.
+pub(crate) enum BoundedRows {
+    All,
+    /// The groups of `cached` can be reused. It is a part of `bounded`.
+    Divided {
+        cached: TimeRange,
+        bounded: RangeInclusive<i64>,
+    },
+}
 
 /// The groups of one block, as the columns of a page.
 pub(crate) struct BlockGroups {
@@ -36,7 +52,8 @@ pub(crate) struct BlockGroups {
 /// An aggregation, divided into its comparisons of a time with a constant and everything else.
 pub(crate) struct ReusableAggregation {
     pub hash: ContentHash,
-    time_bounds: Vec<(ColumnId, ComparisonOperator, Value)>,
+    /// At most one for each column.
+    time_bounds: Vec<TimeRange>,
     /// Whether the other conjuncts read only strings and booleans, which seldom let a scan skip most of its rows.
     pub is_unselective: bool,
 }
@@ -53,6 +70,40 @@ fn list_conjuncts<'a>(filter: &'a Expression, conjuncts: &mut Vec<&'a Expression
     }
 }
 
+/// Returns the values for which `value operator time` is true, if they are a range.
+fn convert_bound(operator: ComparisonOperator, time: i64) -> Option<RangeInclusive<i64>> {
+    Some(match operator {
+        ComparisonOperator::Less => i64::MIN..=time.checked_sub(1)?,
+        ComparisonOperator::LessOrEqual => i64::MIN..=time,
+        ComparisonOperator::Greater => time.checked_add(1)?..=i64::MAX,
+        ComparisonOperator::GreaterOrEqual => time..=i64::MAX,
+        ComparisonOperator::Equal => time..=time,
+        ComparisonOperator::NotEqual => return None,
+    })
+}
+
+fn intersect_ranges(left: &RangeInclusive<i64>, right: &RangeInclusive<i64>) -> RangeInclusive<i64> {
+    *left.start().max(right.start())..=*left.end().min(right.end())
+}
+
+/// Returns the whole intervals of `stored` that are within `bounded`, which is a part of it, if there are any.
+fn select_intervals(
+    stored: &RangeInclusive<i64>,
+    bounded: &RangeInclusive<i64>,
+) -> Option<RangeInclusive<i64>> {
+    let width =
+        i128::from((stored.end().abs_diff(*stored.start()) / MAX_INTERVAL_COUNT + 1).next_power_of_two());
+    let round_down = |time: i128| time - time.rem_euclid(width);
+    let (mut start, mut end) = (i128::from(*bounded.start()), i128::from(*bounded.end()));
+    if bounded.start() > stored.start() {
+        start = round_down(start + width - 1);
+    }
+    if bounded.end() < stored.end() {
+        end = round_down(end + 1) - 1;
+    }
+    (start <= end).then_some(start as i64..=end as i64)
+}
+
 impl ReusableAggregation {
     /// Returns `None` for a plan whose groups are not cached. `plan` is valid, and calls no program.
     pub fn new(plan: &ScanPlan) -> Option<Self> {
@@ -64,15 +115,21 @@ impl ReusableAggregation {
             |id: ColumnId| plan.columns.iter().find(|column| column.id == id).map(|it| &it.column_type);
         let mut conjuncts = Vec::new();
         plan.filter.iter().for_each(|filter| list_conjuncts(filter, &mut conjuncts));
-        let mut time_bounds = Vec::new();
+        let mut time_bounds: Vec<TimeRange> = Vec::new();
         conjuncts.retain(|conjunct| {
             if let Expression::Compare { operator, left, right } = conjunct
-                && let (Expression::Column(id), Expression::Literal { value: Some(value), column_type }) =
-                    (&**left, &**right)
+                && let (
+                    Expression::Column(id),
+                    Expression::Literal { value: Some(Value::Int(time)), column_type },
+                ) = (&**left, &**right)
                 && matches!(column_type, ColumnType::Timestamp { .. } | ColumnType::Date)
                 && get_type(*id) == Some(column_type)
+                && let Some(range) = convert_bound(*operator, *time)
             {
-                time_bounds.push((*id, *operator, value.clone()));
+                match time_bounds.iter_mut().find(|(column, _)| column == id) {
+                    Some((_, other)) => *other = intersect_ranges(other, &range),
+                    None => time_bounds.push((*id, range)),
+                }
                 return false;
             }
             true
@@ -94,23 +151,25 @@ impl ReusableAggregation {
         })
     }
 
-    /// Returns whether every row that `statistics` describe is within the time bounds.
-    pub fn includes_all_rows(&self, statistics: &Statistics) -> bool {
-        self.time_bounds.iter().all(|(id, operator, bound)| {
-            let is_within = |value: &Option<Value>| {
-                value.as_ref().is_some_and(|value| match (operator, value.cmp(bound)) {
-                    (ComparisonOperator::Less, order) => order.is_lt(),
-                    (ComparisonOperator::LessOrEqual, order) => order.is_le(),
-                    (ComparisonOperator::Greater, order) => order.is_gt(),
-                    (ComparisonOperator::GreaterOrEqual, order) => order.is_ge(),
-                    (ComparisonOperator::Equal, order) => order == Ordering::Equal,
-                    (ComparisonOperator::NotEqual, _) => false,
-                })
+    /// Returns `None` if no groups of the rows that `statistics` describe are cached.
+    pub fn find_bounded_rows(&self, statistics: &Statistics) -> Option<BoundedRows> {
+        let mut rows = BoundedRows::All;
+        for (id, range) in &self.time_bounds {
+            let column = statistics.get_column(*id)?;
+            let (Some(Value::Int(min)), Some(Value::Int(max))) = (&column.min, &column.max) else {
+                return None;
             };
-            statistics
-                .get_column(*id)
-                .is_some_and(|it| it.null_count == 0 && is_within(&it.min) && is_within(&it.max))
-        })
+            let stored = *min..=*max;
+            let bounded = intersect_ranges(&stored, range);
+            if column.null_count > 0 || bounded != stored {
+                // Dividing a block tests its times twice, which would be much of the cost of a selective scan.
+                if !self.is_unselective || !matches!(rows, BoundedRows::All) {
+                    return None;
+                }
+                rows = BoundedRows::Divided { cached: (*id, select_intervals(&stored, &bounded)?), bounded };
+            }
+        }
+        Some(rows)
     }
 }
 
@@ -141,7 +200,7 @@ impl PartialCache {
         self.0.get(key)
     }
 
-    pub fn insert_groups(&self, key: GroupKey, groups: BlockGroups) {
-        self.0.insert(key, Arc::new(groups));
+    pub fn insert_groups(&self, key: GroupKey, groups: Arc<BlockGroups>) {
+        self.0.insert(key, groups);
     }
 }

@@ -1,6 +1,8 @@
 //! Scans one page: the targets in order, and the steps of each, until the page is full.
 
-use std::ops::Bound::Included;
+use std::ops::Bound::{self, Excluded, Included};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use restow_format::{DeletedRows, ValueSet};
@@ -14,7 +16,7 @@ use crate::columns::ROW_ID_SLOT;
 use crate::function_input::SlotUses;
 use crate::interruption::{LimitGuard, limit_page_time};
 use crate::output::{OutputBuffer, OutputKind};
-use crate::partial_cache::{BlockGroups, GroupKey, MIN_CACHED_ROWS};
+use crate::partial_cache::{BlockGroups, BoundedRows, GroupKey, MIN_CACHED_ROWS, TimeRange};
 use crate::predicate::{ColumnTest, Predicate, RowSetBounds};
 use crate::row_builder::RowBuilder;
 use crate::selectivity::Selectivity;
@@ -69,6 +71,12 @@ impl PageState<'_> {
         if scan.work_limit < u64::MAX {
             self.limit_guard = Some(limit_page_time(cpu_time, self.max_duration));
         }
+    }
+
+    /// The caller has counted the block.
+    fn add_block_groups(&mut self, groups: &BlockGroups) -> Result<()> {
+        self.statistics += ScanStatistics { blocks_read: 0, ..groups.statistics };
+        self.output.merge_groups(&groups.columns)
     }
 
     pub fn is_inside_zone(&self) -> bool {
@@ -260,7 +268,9 @@ impl CompiledScan {
             } else {
                 let is_block_start = zone_position == 0 && page.row_index.is_none();
                 let key = step_scan.create_group_key(step, page).filter(|_| is_block_start);
-                if let Some(groups) = key.and_then(|key| cache.partial_groups.get_groups(&key)) {
+                if let Some((key, None)) = &key
+                    && let Some(groups) = cache.partial_groups.get_groups(key)
+                {
                     page.statistics += groups.statistics;
                     page.output.merge_groups(&groups.columns)?;
                     continue;
@@ -279,6 +289,9 @@ impl CompiledScan {
         Ok(None)
     }
 }
+
+/// The key of the cached groups of a block and, if they have only some of its rows, all its times within the bounds.
+type CachedRows = (GroupKey, Option<RangeInclusive<i64>>);
 
 struct StepScan<'a> {
     scan: &'a CompiledScan,
@@ -299,8 +312,8 @@ impl StepScan<'_> {
         Some(self.target.deleted_rows).filter(|rows| rows.may_overlap(row_ids))
     }
 
-    /// Returns `None` unless the groups of the whole step can be cached.
-    fn create_group_key(&self, step: &Step, page: &PageState) -> Option<GroupKey> {
+    /// Returns `None` unless groups of the step can be cached.
+    fn create_group_key(&self, step: &Step, page: &PageState) -> Option<CachedRows> {
         let aggregation = self.scan.reusable_aggregation.as_ref()?;
         let block = &self.target.manifest.blocks[step.position];
         let data = block.as_data().filter(|data| data.statistics.row_count >= MIN_CACHED_ROWS)?;
@@ -309,34 +322,70 @@ impl StepScan<'_> {
             && self.row_limit.is_none()
             && !self.needs_only_statistics
             && !matches!(step.path, AccessPath::Covering { .. } | AccessPath::Lookup(_))
-            && self.find_deleted_rows(step).is_none()
-            && aggregation.includes_all_rows(&data.statistics);
+            && self.find_deleted_rows(step).is_none();
         let row_id_base = self.target.container.get_first_row_id() + data.row_offset_base as i64;
-        is_cacheable.then_some((aggregation.hash, block.fingerprint.hash, row_id_base))
+        let (cached, bounded) =
+            match is_cacheable.then(|| aggregation.find_bounded_rows(&data.statistics))?? {
+                BoundedRows::All => (None, None),
+                BoundedRows::Divided { cached, bounded } => (Some(cached), Some(bounded)),
+            };
+        Some(((aggregation.hash, block.fingerprint.hash, row_id_base, cached), bounded))
     }
 
-    /// Scans all of `zones`, with their groups apart from the page's until their end.
-    fn scan_and_cache_zones(
+    /// Scans `zones` without adding to the page. Also returns the position at which the page became full.
+    fn collect_groups(
+        &self,
+        block_scan: BlockScan,
+        zones: &[usize],
+        page: &mut PageState,
+    ) -> Result<(BlockGroups, Option<usize>)> {
+        let page_output = std::mem::replace(&mut page.output, OutputBuffer::new(self.scan)?);
+        let page_statistics = std::mem::take(&mut page.statistics);
+        let resume_position = block_scan.scan_listed_zones(zones, 0, page)?;
+        let columns = std::mem::replace(&mut page.output, page_output).into_groups()?;
+        let statistics =
+            ScanStatistics { blocks_read: 1, ..std::mem::replace(&mut page.statistics, page_statistics) };
+        Ok((BlockGroups { columns, statistics }, resume_position.filter(|position| *position < zones.len())))
+    }
+
+    /// Like [`Self::collect_groups`], and caches the groups if that can pay.
+    fn collect_and_cache_groups(
         &self,
         block_scan: BlockScan,
         zones: &[usize],
         key: GroupKey,
         page: &mut PageState,
-    ) -> Result<Option<usize>> {
-        let page_output = std::mem::replace(&mut page.output, OutputBuffer::new(self.scan)?);
-        let page_statistics = std::mem::take(&mut page.statistics);
-        let resume_position = block_scan.scan_listed_zones(zones, 0, page)?;
-        let columns = std::mem::replace(&mut page.output, page_output).into_groups()?;
-        let groups =
-            BlockGroups { columns, statistics: ScanStatistics { blocks_read: 1, ..page.statistics } };
-        page.statistics += page_statistics;
-        page.output.merge_groups(&groups.columns)?;
+    ) -> Result<(Arc<BlockGroups>, Option<usize>)> {
+        let (groups, resume_position) = self.collect_groups(block_scan, zones, page)?;
+        let groups = Arc::new(groups);
         page.has_many_groups = !groups.is_small();
         if resume_position.is_none() && groups.is_small() && groups.statistics.rows_scanned >= MIN_CACHED_ROWS
         {
-            self.cache.partial_groups.insert_groups(key, groups);
+            self.cache.partial_groups.insert_groups(key, groups.clone());
         }
-        Ok(resume_position)
+        Ok((groups, resume_position))
+    }
+
+    /// Returns the tests of the rows of `cached`, and of the other rows with a time in `bounded`.
+    fn divide_times(
+        &self,
+        (column, cached): &TimeRange,
+        bounded: &RangeInclusive<i64>,
+    ) -> Result<[Predicate; 2]> {
+        let slot = self.scan.columns.iter().position(|it| it.id == *column);
+        let slot = slot.ok_or_else(|| Error::internal(format!("the scan does not read column {column}")))?;
+        let create_test = |ranges: &[(Bound<&i64>, Bound<&i64>)]| {
+            let convert_bound = |bound: Bound<&i64>| bound.map(|time| Value::Int(*time));
+            let ranges = ranges.iter().map(|(start, end)| (convert_bound(*start), convert_bound(*end)));
+            let set = ValueSet::from_ranges(&self.scan.columns[slot].column_type, ranges)?.into();
+            Result::<_>::Ok(Predicate::Test(ColumnTest { slot, column: *column, set, matches_null: false }))
+        };
+        let earlier = (Included(bounded.start()), Excluded(cached.start()));
+        let later = (Excluded(cached.end()), Included(bounded.end()));
+        Ok([
+            create_test(&[(Included(cached.start()), Included(cached.end()))])?,
+            create_test(&[earlier, later])?,
+        ])
     }
 
     /// For a scan of every zone, lets the disk read one block while the one before it is scanned. An error is left
@@ -367,7 +416,7 @@ impl StepScan<'_> {
         &self,
         step: &Step,
         zone_position: usize,
-        group_key: Option<GroupKey>,
+        group_key: Option<CachedRows>,
         page: &mut PageState,
     ) -> Result<Option<usize>> {
         let scan = self.scan;
@@ -418,10 +467,33 @@ impl StepScan<'_> {
         }
         let zones = block_scan.list_zones()?;
         let count_rows = || zones.iter().map(|zone| reader.get_zone_rows(*zone).len() as u64).sum::<u64>();
-        match group_key.filter(|_| count_rows() >= MIN_CACHED_ROWS) {
-            Some(key) => self.scan_and_cache_zones(block_scan, &zones, key, page),
-            None => block_scan.scan_listed_zones(&zones, zone_position, page),
-        }
+        let Some((key, bounded)) = group_key.filter(|_| count_rows() >= MIN_CACHED_ROWS) else {
+            return block_scan.scan_listed_zones(&zones, zone_position, page);
+        };
+        let Some((cached, bounded)) = key.3.as_ref().zip(bounded) else {
+            let (groups, resume_position) = self.collect_and_cache_groups(block_scan, &zones, key, page)?;
+            return page.add_block_groups(&groups).map(|()| resume_position);
+        };
+        let [cached_test, other_test] = self.divide_times(cached, &bounded)?;
+        let create_scan = |time_test| {
+            let columns = BlockColumns::new(reader, &scan.columns, row_id_base);
+            let predicates = std::iter::once(time_test).chain(&scan.predicates).collect();
+            BlockScan::new(scan, columns, predicates, None, filter_cache)
+        };
+        let (groups, resume_position) = match self.cache.partial_groups.get_groups(&key) {
+            Some(groups) => (groups, None),
+            None => self.collect_and_cache_groups(create_scan(&cached_test), &zones, key, page)?,
+        };
+        // A cursor cannot resume only some rows of a zone, so the other rows must end within a page's time of their own.
+        let max_duration = page.max_duration;
+        page.max_duration = max_duration.saturating_add(page.start_time.elapsed());
+        let finished_zones = &zones[..resume_position.unwrap_or(zones.len())];
+        let other_rows = self.collect_groups(create_scan(&other_test), finished_zones, page);
+        page.max_duration = max_duration;
+        let (other_groups, None) = other_rows? else { return block_scan.scan_listed_zones(&zones, 0, page) };
+        page.statistics.rows_matched += other_groups.statistics.rows_matched;
+        page.output.merge_groups(&other_groups.columns)?;
+        page.add_block_groups(&groups).map(|()| resume_position)
     }
 }
 

@@ -210,14 +210,24 @@ pub fn compile_plan(plan: &ScanPlan) -> Result<CompiledScan> {
 
 /// Scans as a client does. Successive pages go to different replicas, of which one has a cold cache.
 pub fn run_scan(containers: &[Container], plan: &ScanPlan, options: &RunOptions) -> Result<RunResult> {
-    let scan = compile_plan(plan)?;
-    let caches = [64 << 20, 1].map(|capacity_bytes| {
-        ScanCache::new(Arc::new(BlockCache::new(capacity_bytes).with_chunk_cache(capacity_bytes)))
-    });
+    run_scan_with_caches(containers, &compile_plan(plan)?, options, &[64 << 20, 1].map(create_cache))
+}
+
+pub fn create_cache(capacity_bytes: u64) -> ScanCache {
+    ScanCache::new(Arc::new(BlockCache::new(capacity_bytes).with_chunk_cache(capacity_bytes)))
+}
+
+/// Successive pages use successive `caches`.
+pub fn run_scan_with_caches(
+    containers: &[Container],
+    scan: &CompiledScan,
+    options: &RunOptions,
+    caches: &[ScanCache],
+) -> Result<RunResult> {
     // The small limit makes the merger partition and spill its groups.
     let mut merger = match options.page.max_bytes {
-        3000 => ResultMerger::with_memory_limit(&scan, 3000)?,
-        _ => ResultMerger::new(&scan)?,
+        3000 => ResultMerger::with_memory_limit(scan, 3000)?,
+        _ => ResultMerger::new(scan)?,
     };
     let mut result = RunResult::default();
     let mut batches = Vec::new();
@@ -231,7 +241,7 @@ pub fn run_scan(containers: &[Container], plan: &ScanPlan, options: &RunOptions)
     let mut remaining_splits = options.split_count;
     while !targets.is_empty() {
         let page_options = PageOptions { top_k_bound: merger.get_top_k_bound(), ..options.page.clone() };
-        let page = scan.scan_page(&targets, &caches[result.page_count % 2], &page_options)?;
+        let page = scan.scan_page(&targets, &caches[result.page_count % caches.len()], &page_options)?;
         assert!(page.cursors[0].is_none_or(|cursor| cursor > targets[0].cursor), "the page did not advance");
         result.page_count += 1;
         result.statistics += page.statistics;
@@ -311,7 +321,7 @@ pub fn run_array_scan(containers: &[Container], plan: &ScanPlan, options: &RunOp
     Ok(RunResult { rows: batches.iter().flat_map(convert_to_rows).collect(), ..RunResult::default() })
 }
 
-fn convert_to_rows(batch: &RecordBatch) -> impl Iterator<Item = Row> {
+pub fn convert_to_rows(batch: &RecordBatch) -> impl Iterator<Item = Row> {
     (0..batch.num_rows())
         .map(|row| batch.columns().iter().map(|column| get_array_value(column, row).unwrap()).collect())
 }
