@@ -89,3 +89,18 @@ def test_consecutive_keys_and_keys_with_a_gap_select_exactly(client, engine, tab
         f" (SELECT n FROM pruned_ranges WHERE {keys})"
     )
     assert run_query(client, engine, tables, query) < ROW_COUNT / 4 or test == "NOT IN"
+
+
+@pytest.mark.parametrize("join", ["JOIN", "RIGHT JOIN", "LEFT JOIN"])
+def test_the_range_of_too_many_keys_prunes(client, engine, tables, join):
+    positions = np.arange(150_000)
+    keys = pa.table({"n": positions, "wide_key": pa.array(positions * 2 + 7, mask=positions % 1000 == 1)})
+    name = f"many_keys_{join.split()[0].lower()}"
+    client.append(name, keys, create=True)
+    query = (
+        f"SELECT count(*), sum(id) FROM pruned_readings {join} (SELECT * FROM {name} WHERE n < 110000) k"
+        " ON id = wide_key"
+    )
+    scanned_count = run_query(client, engine, {**tables, name: keys}, query)
+    # The keys are scanned three times: until they prove too many, for their range, and for the join.
+    assert (scanned_count < ROW_COUNT) == (join != "LEFT JOIN")

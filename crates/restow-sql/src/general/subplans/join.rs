@@ -1,7 +1,8 @@
 //! Pushes the small input of a join into the scan of the large one.
 //!
 //! The keys of the small input become a filter, which prunes. If each key is unique, its other columns become lookups,
-//! and the join disappears, so that a grouping or a top-k above it can be pushed down too.
+//! and the join disappears, so that a grouping or a top-k above it can be pushed down too. Of too many keys, only the range
+//! becomes a filter.
 
 use std::sync::Arc;
 
@@ -10,11 +11,12 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter_record_batch;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{JoinType, NullEquality, Result};
+use datafusion::functions_aggregate::expr_fn::{max, min};
 use datafusion::logical_expr::{
-    AsOfJoin, Expr, Filter, Join, LogicalPlan, LogicalPlanBuilder, Projection, Sort,
+    Aggregate, AsOfJoin, Expr, Filter, Join, LogicalPlan, LogicalPlanBuilder, Projection, Sort,
 };
 use restow_scan::{ComparisonOperator, Expression, LookupColumn, LookupKeys};
-use restow_types::Value;
+use restow_types::{ColumnType, Value};
 
 use super::{SubplanRunner, is_repeatable};
 use crate::general::bounded::measure_widest_row;
@@ -27,6 +29,8 @@ use crate::general::pushdown::{RowSource, push_node};
 pub(in crate::general) const MAX_SMALL_ROW_COUNT: usize = 100_000;
 /// Fewer keys stay a list, which the advisor takes for a lookup.
 const MIN_RANGE_KEY_COUNT: usize = 128;
+/// The range of too many keys is computed if the large table has this many times the rows of the small one.
+const MIN_RANGE_TABLE_RATIO: u64 = 4;
 /// A lookup copies its value to a whole batch at once.
 const MAX_LOOKUP_ROW_BYTES: usize = 4096;
 
@@ -61,6 +65,12 @@ pub(super) fn estimate_row_counts(plan: &LogicalPlan) -> (u64, u64) {
     counts.chain(own_counts).fold((0, 0), |total, counts| (total.0 + counts.0, total.1 + counts.1))
 }
 
+impl JoinRole {
+    fn can_remove_rows(self) -> bool {
+        matches!(self, Self::Inner | Self::Probed | Self::Semi)
+    }
+}
+
 impl<'a> JoinInputs<'a> {
     fn new(join: &'a Join, is_left_large: bool) -> Option<Self> {
         let role = match if is_left_large { join.join_type } else { join.join_type.swap() } {
@@ -85,14 +95,13 @@ impl<'a> JoinInputs<'a> {
         let has_plain_keys = !join.on.is_empty()
             && join.null_equality == NullEquality::NullEqualsNothing
             && (!join.null_aware || role == JoinRole::Anti && join.on.len() == 1);
-        let can_remove_rows = matches!(role, JoinRole::Inner | JoinRole::Probed | JoinRole::Semi);
         let (large_count, large_table_count) = estimate_row_counts(large);
         let (small_count, small_table_count) = estimate_row_counts(small);
         // A join in the small input has been declined already, so its result is not known to be small.
         let has_join = small.exists(|node| Ok(matches!(node, LogicalPlan::Join(_)))).unwrap_or(true);
         let is_smaller = small_count <= large_count || small_table_count < large_table_count;
         (has_plain_keys
-            && (can_remove_rows || join.filter.is_none())
+            && (role.can_remove_rows() || join.filter.is_none())
             && is_smaller
             && !has_join
             && is_repeatable(small))
@@ -198,9 +207,31 @@ impl<'a> JoinInputs<'a> {
             let filter = LogicalPlan::Filter(Filter::try_new(predicate.clone(), Arc::new(plan)).ok()?);
             return Some(push_node(&filter).unwrap_or(filter));
         }
+        Some(self.replace_large_input(replacement))
+    }
+
+    fn replace_large_input(&self, input: Arc<LogicalPlan>) -> LogicalPlan {
         let mut join = self.join.clone();
-        *(if self.is_left_large { &mut join.left } else { &mut join.right }) = replacement;
-        Some(LogicalPlan::Join(join))
+        *(if self.is_left_large { &mut join.left } else { &mut join.right }) = input;
+        LogicalPlan::Join(join)
+    }
+
+    /// `bounds` has one row, with the least and the greatest value of each key of the small input.
+    fn restrict_keys(&self, bounds: &RecordBatch) -> Option<LogicalPlan> {
+        let source = RowSource::from_plan(self.large)?;
+        let test_key = |(key, bounds): (&Expr, &[ArrayRef; 2])| {
+            let input =
+                source.converter.convert_expression(key).filter(|it| matches!(it, Expression::Column(_)))?;
+            let column_type = source.converter.get_column_type(key)?;
+            let [min, max] = bounds.each_ref().map(|bound| {
+                ValueList::from_array(bound).filter(|list| list.column_type == column_type)?.values.pop()?
+            });
+            Some(test_range(&input, &column_type, [min?, max?]))
+        };
+        let tests =
+            Vec::from_iter(self.large_keys.iter().zip(bounds.columns().as_chunks().0).filter_map(test_key));
+        let input = source.modify_scan(|provider| provider.scan.filters.extend(tests))?;
+        Some(self.replace_large_input(input))
     }
 
     /// Returns the columns of `input` and `others`, with the names of the join's output.
@@ -237,23 +268,26 @@ fn pack_keys(keys: &[ValueList]) -> Option<Arc<LookupKeys>> {
     create_lookup_keys(&keys.iter().map(ValueList::to_array).collect::<Result<Vec<_>>>().ok()?)
 }
 
+/// Returns `input BETWEEN min AND max`.
+fn test_range(input: &Expression, column_type: &ColumnType, [min, max]: [Value; 2]) -> Expression {
+    let compare_with = |(operator, value)| {
+        let bound = Expression::Literal { value: Some(value), column_type: column_type.clone() };
+        Expression::Compare { operator, left: input.clone().into(), right: bound.into() }
+    };
+    let bounds = [(ComparisonOperator::GreaterOrEqual, min), (ComparisonOperator::LessOrEqual, max)];
+    Expression::And(bounds.map(compare_with).into())
+}
+
 /// Returns `inputs IN keys`. With several keys, the list of each one prunes, and a lookup tests their combination.
 fn test_keys(inputs: Vec<Expression>, keys: &[ValueList]) -> Option<Expression> {
     let test_key = |(input, key): (&Expression, &ValueList)| {
         let ValueList { column_type, values } = remove_duplicates(std::slice::from_ref(key)).swap_remove(0);
         match &values[..] {
             // The ids of a whole table are often consecutive. A range costs no page a setup, and no row a search.
-            [first @ Some(Value::Int(min)), .., last @ Some(Value::Int(max))]
+            [Some(first @ Value::Int(min)), .., Some(last @ Value::Int(max))]
                 if values.len() >= MIN_RANGE_KEY_COUNT && max.abs_diff(*min) < values.len() as u64 =>
             {
-                let compare_with = |(operator, value): (_, &Option<Value>)| {
-                    let bound =
-                        Expression::Literal { value: value.clone(), column_type: column_type.clone() };
-                    Expression::Compare { operator, left: input.clone().into(), right: bound.into() }
-                };
-                let bounds =
-                    [(ComparisonOperator::GreaterOrEqual, first), (ComparisonOperator::LessOrEqual, last)];
-                Expression::And(bounds.map(compare_with).into())
+                test_range(input, &column_type, [first.clone(), last.clone()])
             }
             _ => Expression::InList { input: input.clone().into(), values },
         }
@@ -332,9 +366,28 @@ impl SubplanRunner<'_> {
         let Some(small_rows) =
             self.collect_plan(inputs.create_small_plan(is_order_needed)?, MAX_SMALL_ROW_COUNT).await?
         else {
-            return Ok(None);
+            return self.push_key_range(&inputs).await;
         };
         Ok(RowSource::from_plan(inputs.large)
             .and_then(|source| inputs.rewrite_join(&source, &small_rows, is_order_needed)))
+    }
+
+    /// It takes another scan of the small input, so that input must be a filtered scan of a far smaller table.
+    async fn push_key_range(&self, inputs: &JoinInputs<'_>) -> Result<Option<LogicalPlan>> {
+        let is_filtered = |source: RowSource| !source.provider.scan.filters.is_empty();
+        if !inputs.role.can_remove_rows()
+            || !RowSource::from_plan(inputs.small).is_some_and(is_filtered)
+            || estimate_row_counts(inputs.small).1 * MIN_RANGE_TABLE_RATIO
+                > estimate_row_counts(inputs.large).1
+        {
+            return Ok(None);
+        }
+        let bounds = inputs.small_keys.iter().flat_map(|key| [min(key.clone()), max(key.clone())]);
+        let bounds = bounds.enumerate().map(|(index, bound)| bound.alias(index.to_string())).collect();
+        let node = Aggregate::try_new(Arc::new(inputs.small.clone()), Vec::new(), bounds);
+        let Some(plan) = node.ok().and_then(|node| push_node(&LogicalPlan::Aggregate(node))) else {
+            return Ok(None);
+        };
+        Ok(self.collect_plan(plan, 1).await?.and_then(|bounds| inputs.restrict_keys(&bounds)))
     }
 }
