@@ -78,6 +78,7 @@ mod session;
 mod session_zone;
 mod shape;
 mod sorted_aggregate;
+mod source_exec;
 mod spill_files;
 mod stages;
 mod stored_numbers;
@@ -88,6 +89,7 @@ mod text_operands;
 mod time_ranges;
 mod time_shifts;
 mod volatility;
+mod wrapper_exec;
 mod zoned_frames;
 
 use std::borrow::Cow;

@@ -1,22 +1,20 @@
 //! Measures the time, the rows and the bytes of each operator of a physical plan, for `EXPLAIN ANALYZE`.
 
 use std::cell::Cell;
-use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use datafusion::common::Result;
-use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use restow_types::OperatorMetrics;
 
 use super::measure_batch;
+use super::wrapper_exec::{Wrapper, WrapperExec};
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -25,12 +23,11 @@ thread_local! {
     static INPUT_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
-/// Takes the position of `operator` in the plan.
-#[derive(Debug)]
-struct MeasuredExec {
-    operator: Plan,
-    metrics: Arc<Mutex<OperatorMetrics>>,
-}
+type MeasuredExec = WrapperExec<Measurement>;
+
+/// Copies of an operator add to the same metrics.
+#[derive(Clone, Debug, Default)]
+struct Measurement(Arc<Mutex<OperatorMetrics>>);
 
 /// Returns a plan that counts what its operators do. No rule may follow.
 pub(super) fn measure_operators(plan: Plan) -> Result<Plan> {
@@ -44,7 +41,7 @@ pub(super) fn measure_operators(plan: Plan) -> Result<Plan> {
         }
     };
     let operator = measure_inputs(plan, &|input| measure_input(&input))?;
-    Ok(Arc::new(MeasuredExec { operator, metrics: Arc::default() }))
+    Ok(MeasuredExec::wrap_operator(operator))
 }
 
 fn measure_inputs(plan: Plan, measure_input: &dyn Fn(Plan) -> Result<Plan>) -> Result<Plan> {
@@ -54,7 +51,7 @@ fn measure_inputs(plan: Plan, measure_input: &dyn Fn(Plan) -> Result<Plan>) -> R
 
 /// Returns the operator at the root of `plan`, and its metrics if it is measured.
 pub(super) fn inspect_operator(plan: &Plan) -> (&Plan, Option<OperatorMetrics>) {
-    plan.downcast_ref::<MeasuredExec>().map_or((plan, None), |it| (&it.operator, Some(*it.metrics.lock())))
+    plan.downcast_ref::<MeasuredExec>().map_or((plan, None), |it| (&it.operator, Some(*it.wrapper.0.lock())))
 }
 
 /// Adds the metrics of the operators of `plan` to `totals`, parents first.
@@ -69,44 +66,18 @@ pub(super) fn add_metrics(plan: &Plan, totals: &mut Vec<OperatorMetrics>) {
     }
 }
 
-impl DisplayAs for MeasuredExec {
-    fn fmt_as(&self, format: DisplayFormatType, formatter: &mut fmt::Formatter) -> fmt::Result {
-        self.operator.fmt_as(format, formatter)
-    }
-}
-
-impl ExecutionPlan for MeasuredExec {
-    fn name(&self) -> &str {
-        self.operator.name()
+impl Wrapper for Measurement {
+    fn create_copy(&self) -> Self {
+        self.clone()
     }
 
-    fn properties(&self) -> &Arc<PlanProperties> {
-        self.operator.properties()
-    }
-
-    fn children(&self) -> Vec<&Plan> {
-        self.operator.children()
-    }
-
-    fn with_new_children(self: Arc<Self>, children: Vec<Plan>) -> Result<Plan> {
-        let operator = replace_children_if_necessary(self.operator.clone(), children)?;
-        Ok(Arc::new(Self { operator, metrics: self.metrics.clone() }))
-    }
-
-    fn reset_state(self: Arc<Self>) -> Result<Plan> {
-        Ok(Arc::new(Self { operator: self.operator.clone().reset_state()?, metrics: self.metrics.clone() }))
-    }
-
-    fn apply_expressions(
-        &self,
-        visit: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        self.operator.apply_expressions(visit)
-    }
-
-    fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let mut batches = self.operator.execute(partition, context)?;
-        let metrics = self.metrics.clone();
+    fn execute_operator(
+        node: &MeasuredExec,
+        partition: usize,
+        context: Arc<TaskContext>,
+    ) -> Result<SendableRecordBatchStream> {
+        let mut batches = node.operator.execute(partition, context)?;
+        let metrics = node.wrapper.0.clone();
         let batches = stream::poll_fn(move |context| {
             let start_time = Instant::now();
             let earlier_time = INPUT_TIME.take();
@@ -120,6 +91,6 @@ impl ExecutionPlan for MeasuredExec {
             }
             item
         });
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+        Ok(Box::pin(RecordBatchStreamAdapter::new(node.schema(), batches)))
     }
 }

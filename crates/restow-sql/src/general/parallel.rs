@@ -30,8 +30,8 @@ type Plan = Arc<dyn ExecutionPlan>;
 
 /// Returns true if a scan or a stage under `plan` is expected to return many rows to this process.
 pub(super) fn is_large(plan: &Plan) -> bool {
-    let scanned_count = plan.downcast_ref::<ScanExec>().map(|scan| scan.get_provider().estimate_row_count());
-    match scanned_count.or_else(|| plan.downcast_ref::<LeafExec>()?.get_received_row_count()) {
+    let scanned_count = plan.downcast_ref::<ScanExec>().map(|scan| scan.source.estimate_row_count());
+    match scanned_count.or_else(|| plan.downcast_ref::<LeafExec>()?.source.get_received_row_count()) {
         Some(row_count) => row_count >= MIN_PARALLEL_ROW_COUNT,
         None => plan.children().into_iter().any(is_large),
     }
@@ -65,7 +65,7 @@ fn can_map_in_parallel(plan: &Plan, input: &Plan) -> bool {
             .downcast_ref::<ProjectionExec>()
             .is_some_and(|node| node.expr().iter().any(|item| !item.expr.children().is_empty()));
     let is_unordered_scan =
-        input.downcast_ref::<ScanExec>().is_some_and(|scan| !scan.get_provider().is_in_row_id_order);
+        input.downcast_ref::<ScanExec>().is_some_and(|scan| !scan.source.is_in_row_id_order);
     (computes_values && is_unordered_scan)
         || (plan.is::<FilterExec>() || plan.is::<ProjectionExec>()) && find_partitions(input).is_some()
 }

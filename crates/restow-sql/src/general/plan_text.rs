@@ -26,13 +26,13 @@ pub(super) fn describe_stage_operators(
     let mut pending = vec![(root, String::new())];
     while let Some((node, indentation)) = pending.pop() {
         let (operator, own_metrics) = inspect_operator(node);
-        let stage_scan =
-            stage_scan.filter(|_| operator.downcast_ref::<LeafExec>().is_some_and(LeafExec::is_scan));
-        let mut description = match operator.downcast_ref::<ScanExec>().map(ScanExec::get_scan).or(stage_scan)
-        {
-            Some(scan) => describe_scan(scan),
-            None => vec![displayable(operator.as_ref()).one_line().to_string().trim_end().to_owned()],
-        };
+        let stage_scan = stage_scan
+            .filter(|_| operator.downcast_ref::<LeafExec>().is_some_and(|leaf| leaf.source.is_scan()));
+        let mut description =
+            match operator.downcast_ref::<ScanExec>().map(|it| &it.source.scan).or(stage_scan) {
+                Some(scan) => describe_scan(scan),
+                None => vec![displayable(operator.as_ref()).one_line().to_string().trim_end().to_owned()],
+            };
         if let Some(OperatorMetrics { time, row_count, byte_count }) = totals.next().or(own_metrics) {
             description[0] += &format!(" (time={time:.1?} rows={row_count} bytes={byte_count})");
         }

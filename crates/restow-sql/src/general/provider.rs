@@ -6,9 +6,9 @@ use std::sync::Arc;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
-use datafusion::common::{DFSchema, DFSchemaRef, Result, TableReference, internal_err};
-use datafusion::datasource::{DefaultTableSource, provider_as_source};
-use datafusion::logical_expr::{Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableType};
+use datafusion::common::{DFSchema, DFSchemaRef, Result, internal_err};
+use datafusion::datasource::DefaultTableSource;
+use datafusion::logical_expr::{Expr, LogicalPlan, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use restow_scan::{Expression, ScanOutput};
 use restow_types::{Column, ColumnId, TableSchema};
@@ -17,6 +17,7 @@ use super::conversion::ExpressionConverter;
 use super::join_inference::can_fail;
 use super::pushdown::RowDecoder;
 use super::scan_exec::ScanExec;
+use super::source_exec::create_table_scan;
 use crate::query::QueryTable;
 use crate::scan::Scan;
 
@@ -92,16 +93,7 @@ impl ScanProvider {
     pub fn into_plan(self) -> LogicalPlan {
         let table = &self.scan.table;
         let unique_name = format!("{} {:?}", table.name, table.query.allocate_scan_id());
-        LogicalPlan::TableScan(TableScan {
-            table_name: TableReference::bare(unique_name),
-            projected_schema: self.schema.clone(),
-            source: provider_as_source(Arc::new(self)),
-            projection: None,
-            filters: Vec::new(),
-            fetch: None,
-            skip: None,
-            statistics_requests: Box::default(),
-        })
+        create_table_scan(unique_name, self.schema.clone(), self)
     }
 
     /// Returns `None` if the scan aggregates.

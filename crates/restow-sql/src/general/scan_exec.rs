@@ -7,100 +7,46 @@ use std::task::{Context, Poll};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use datafusion::common::stats::Precision;
-use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::common::{Result, Statistics};
+use datafusion::common::Result;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::{EquivalenceProperties, Partitioning, PhysicalExpr};
-use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
-use datafusion::physical_plan::statistics::StatisticsArgs;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::{StreamExt, TryStreamExt, stream};
 use restow_scan::Expression;
 use restow_types::{ColumnId, Value};
 
 use super::provider::{MAX_ROW_IDS_PER_SCAN, ScanProvider};
 use super::pushdown::RowDecoder;
+use super::source_exec::{Source, SourceExec};
 use super::stages::{LargeScanSignal, is_large_scan};
 use super::{convert_batch, wrap_error};
 use crate::BatchStream;
 use crate::ordered_scan::execute_in_row_id_order;
 use crate::scan::Scan;
 
-#[derive(Debug)]
-pub(super) struct ScanExec {
-    provider: ScanProvider,
-    properties: Arc<PlanProperties>,
-}
+pub(super) type ScanExec = SourceExec<ScanProvider>;
 
-impl ScanExec {
-    pub fn new(provider: ScanProvider) -> Self {
-        let properties = PlanProperties::new(
-            EquivalenceProperties::new(provider.schema.inner().clone()),
-            Partitioning::UnknownPartitioning(1),
-            EmissionType::Incremental,
-            Boundedness::Bounded,
-        );
-        Self { provider, properties: Arc::new(properties) }
-    }
-
-    pub fn get_provider(&self) -> &ScanProvider {
-        &self.provider
-    }
-
-    pub fn get_scan(&self) -> &Scan {
-        &self.provider.scan
+impl fmt::Display for ScanProvider {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "ScanExec: {}", self.scan.table.name)
     }
 }
 
-impl DisplayAs for ScanExec {
-    fn fmt_as(&self, _format: DisplayFormatType, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "ScanExec: {}", self.get_scan().table.name)
-    }
-}
+impl Source for ScanProvider {
+    const OPERATOR_NAME: &str = "ScanExec";
 
-impl ExecutionPlan for ScanExec {
-    fn name(&self) -> &str {
-        Self::static_name()
+    fn get_schema(&self) -> SchemaRef {
+        self.schema.inner().clone()
     }
 
-    fn properties(&self) -> &Arc<PlanProperties> {
-        &self.properties
+    fn estimate_row_count(&self) -> u64 {
+        Self::estimate_row_count(self)
     }
 
-    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
-        Vec::new()
-    }
-
-    fn with_new_children(
-        self: Arc<Self>,
-        _children: Vec<Arc<dyn ExecutionPlan>>,
-    ) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(self)
-    }
-
-    fn apply_expressions(
-        &self,
-        _visit: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        Ok(TreeNodeRecursion::Continue)
-    }
-
-    fn statistics_from_inputs(
-        &self,
-        _inputs: &[Arc<Statistics>],
-        _arguments: &StatisticsArgs,
-    ) -> Result<Arc<Statistics>> {
-        let row_count = Precision::Inexact(self.provider.estimate_row_count() as usize);
-        Ok(Arc::new(Statistics::new_unknown(&self.schema()).with_num_rows(row_count)))
-    }
-
-    fn execute(&self, _partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let decoders = self.provider.row_decoders.clone();
-        let schema = self.schema();
+    fn read_rows(&self, context: &TaskContext) -> Result<SendableRecordBatchStream> {
+        let decoders = self.row_decoders.clone();
+        let schema = self.get_schema();
         let finish_batch = move |batch| decode_scan_batch(batch, &decoders, &schema);
-        let mut batches = start_scan(&self.provider).map_err(wrap_error)?;
+        let mut batches = start_scan(self).map_err(wrap_error)?;
         if let Some(signal) = context.session_config().get_extension::<LargeScanSignal>() {
             let is_large = Arc::new(AtomicBool::new(false));
             let report_large_scan = {
@@ -120,12 +66,11 @@ impl ExecutionPlan for ScanExec {
                     batch
                 }
             };
-            batches = watch_scan(batches, self.get_scan().clone(), report_large_scan)
-                .then(wait_for_decision)
-                .boxed();
+            batches =
+                watch_scan(batches, self.scan.clone(), report_large_scan).then(wait_for_decision).boxed();
         }
         let batches = batches.map(move |batch| batch.and_then(&finish_batch).map_err(wrap_error));
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.get_schema(), batches)))
     }
 }
 

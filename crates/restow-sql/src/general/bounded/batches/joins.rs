@@ -78,7 +78,7 @@ pub(super) fn execute_join(
     } else {
         first_partition = partition * CLASS_COUNT;
         let partition_count = operator.output_partitioning().partition_count();
-        match &mut *node.shared_join.lock() {
+        match &mut *node.wrapper.shared_join.lock() {
             Some(shared) => shared.clone(),
             slot => slot
                 .insert(SharedJoin::new(operator, build_index, 0, partition_count, &context, batch_bytes)?)

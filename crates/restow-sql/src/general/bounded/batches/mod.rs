@@ -16,17 +16,13 @@ mod window_frames;
 mod windows;
 
 use std::collections::HashMap;
-use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use datafusion::common::Result;
-use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::memory_pool::{MemoryLimit, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::aggregates::AggregateExec;
-use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::filter::{FilterExec, batch_filter};
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::repartition::RepartitionExec;
@@ -34,9 +30,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
 use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
-use datafusion::physical_plan::{
-    DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, PlanProperties,
-};
+use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use futures::StreamExt;
 use parking_lot::Mutex;
 
@@ -48,6 +42,7 @@ use self::streams::{create_stream, limit_rows};
 use self::windows::WindowFunctions;
 use super::{BATCH_ROWS, measure_batch};
 use crate::general::wrap_error;
+use crate::general::wrapper_exec::{Wrapper, WrapperExec};
 use crate::work_limits::check_unreserved_memory;
 
 type Plan = Arc<dyn ExecutionPlan>;
@@ -62,10 +57,11 @@ const MAX_BATCH_BYTES: usize = 64 << 20;
 /// Rows that an operator holds are concatenated, and nothing interrupts the work on them.
 const MAX_HELD_BYTES: usize = 256 << 20;
 
-/// Runs `operator` with bounded batches, and takes its position in the plan and in `EXPLAIN`.
-#[derive(Debug)]
-struct BoundedExec {
-    operator: Plan,
+/// Runs its operator with bounded batches.
+type BoundedExec = WrapperExec<BatchBound>;
+
+#[derive(Debug, Default)]
+struct BatchBound {
     /// Set by the first partition of a join that starts.
     shared_join: Mutex<Option<Arc<SharedJoin>>>,
     /// What all partitions of a window have read.
@@ -152,53 +148,22 @@ fn create_class_context(context: &Arc<TaskContext>, class: usize) -> Arc<TaskCon
     ))
 }
 
-impl BoundedExec {
-    fn wrap_operator(operator: Plan) -> Plan {
-        Arc::new(Self { operator, shared_join: Mutex::default(), input_bytes: Arc::default() })
-    }
-}
-
-impl DisplayAs for BoundedExec {
-    fn fmt_as(&self, format: DisplayFormatType, formatter: &mut fmt::Formatter) -> fmt::Result {
-        self.operator.fmt_as(format, formatter)
-    }
-}
-
-impl ExecutionPlan for BoundedExec {
-    fn name(&self) -> &str {
-        self.operator.name()
+impl Wrapper for BatchBound {
+    fn create_copy(&self) -> Self {
+        Self::default()
     }
 
-    fn properties(&self) -> &Arc<PlanProperties> {
-        self.operator.properties()
-    }
-
-    fn children(&self) -> Vec<&Plan> {
-        self.operator.children()
-    }
-
-    fn with_new_children(self: Arc<Self>, children: Vec<Plan>) -> Result<Plan> {
-        replace_children_if_necessary(self.operator.clone(), children).map(Self::wrap_operator)
-    }
-
-    fn reset_state(self: Arc<Self>) -> Result<Plan> {
-        self.operator.clone().reset_state().map(Self::wrap_operator)
-    }
-
-    fn apply_expressions(
-        &self,
-        visit: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
-    ) -> Result<TreeNodeRecursion> {
-        self.operator.apply_expressions(visit)
-    }
-
-    fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let operator = &self.operator;
+    fn execute_operator(
+        node: &BoundedExec,
+        partition: usize,
+        context: Arc<TaskContext>,
+    ) -> Result<SendableRecordBatchStream> {
+        let operator = &node.operator;
         let share_bytes = get_limit_bytes(&context) / BATCH_SHARE_DIVISOR;
         let batch_bytes = MAX_BATCH_BYTES.min(share_bytes / operator.output_partitioning().partition_count());
         let output_bytes = batch_bytes / OUTPUT_SHARE_DIVISOR;
         if let Some(build_index) = joins::find_build_index(operator) {
-            let batches = joins::execute_join(self, build_index, partition, context, batch_bytes)?;
+            let batches = joins::execute_join(node, build_index, partition, context, batch_bytes)?;
             Ok(coalesce_batches(batches, output_bytes))
         } else if let Some(sort) = operator.downcast_ref::<SortExec>() {
             sorts::execute_sort(sort, partition, context, output_bytes)
@@ -216,7 +181,7 @@ impl ExecutionPlan for BoundedExec {
             projections::execute_projection(operator, partition, context, batch_bytes)
         } else if operator.is::<WindowAggExec>() || operator.is::<BoundedWindowAggExec>() {
             let input = operator.children()[0].execute(partition, context.clone())?;
-            let (window, input_bytes) = (operator.clone(), self.input_bytes.clone());
+            let (window, input_bytes) = (operator.clone(), node.wrapper.input_bytes.clone());
             let execute_operator = move |input, context| {
                 let input = if window.is::<WindowAggExec>() {
                     check_window_input(input, input_bytes.clone())

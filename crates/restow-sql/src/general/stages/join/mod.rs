@@ -86,7 +86,8 @@ fn create_properties(schema: SchemaRef) -> Arc<PlanProperties> {
 impl StageJoinExec {
     fn from_join(join: &HashJoinExec) -> Option<Self> {
         let inputs = [join.left().clone(), join.right().clone()];
-        let is_on_node = list_leaves(&inputs[0])?.iter().all(|leaf| leaf.get_received_row_count().is_none());
+        let is_on_node =
+            list_leaves(&inputs[0])?.iter().all(|leaf| leaf.source.get_received_row_count().is_none());
         if !is_on_node || join.null_aware || join.contains_projection() || join.fetch().is_some() {
             return None;
         }
@@ -137,13 +138,13 @@ impl StageJoinExec {
             let input = self.inputs[0].execute(0, context.clone())?;
             JoinTable::read_rows(input, &self.keys[0], &self.key_types, reservation).await.map(Arc::new)
         };
-        let leaves =
-            list_leaves(&self.inputs[0]).filter(|leaves| matches!(leaves[..], [leaf] if leaf.is_broadcast()));
+        let leaves = list_leaves(&self.inputs[0])
+            .filter(|leaves| matches!(leaves[..], [leaf] if leaf.source.is_broadcast));
         let Some((leaves, streams)) = leaves.zip(context.session_config().get_extension::<LeafStreams>())
         else {
             return read_table().await;
         };
-        let table = streams.shared_tables.0.lock().entry(leaves[0].get_index()).or_default().clone();
+        let table = streams.shared_tables.0.lock().entry(leaves[0].source.index).or_default().clone();
         table.get_or_try_init(read_table).await.cloned()
     }
 }
