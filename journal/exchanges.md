@@ -100,6 +100,12 @@ With exchanges forced on, all 22 TPC-H and 99 TPC-DS queries at scale factor 0.1
 A task that takes twice the median and 0.3 s more is divided between the idle nodes, and either it or all of its backups count. Before, a node whose disk hung
 stalled the query for good, since it still answered pings. A slow node's stored outputs are still read from it.
 
+### A decision that depended on speed
+
+A grouping moved only while its finished and running pages covered under half of its rows. A page ends after a time, so on fast nodes the first 16 pages could cover more, and the client merged
+48 MB of distinct values. On 2.4 million rows, 21 of 40 runs stayed in the client. Now 16 MiB of pages always move, and none of 40 stayed. Pages have every group at least once,
+so for groups of that size the outcome depends only on the data. Between 4 and 16 MiB it still depends on the pages, and no test may assert it.
+
 ### Joins, lookups and memory
 
 The same data, on 8 cores of a machine that ran other benchmarks on its other cores; the median of three runs, and all answers equal. No change was measured alone.
@@ -120,11 +126,25 @@ Half of the queries take under 0.5 s on 3 nodes, and the virtual CPUs share memo
 On 60 million rows and 12 nodes, CPU time over DuckDB's, where the aim was 2: latest time 0.9, latest row 1.8, top shipments 2.5; percentiles of 8 groups 2.7, of 19,000 1.0;
 a join with 99,000 keys 0.95, with 101,000 keys 3.1.
 
+### Cache misses of hash tables
+
+36 million rows, 6 nodes, no global index, and a busy machine; CPU seconds, the median of three runs:
+
+| Query | Before | After | DuckDB | Change |
+|---|---|---|---|---|
+| A join with 101,000 keys | 2.3 to 3.0 | 1.7 | 1.3 | A probe loads the keys of 256 rows' slots before it compares any. That comparison was a quarter of the time, since each mispredicted match delayed the next miss. The keys' range also became a filter. |
+| A join with 99,000 keys | 3.4 to 5.0 | 3.8 | 1.7 | The same probe. Each row is still searched twice: in the `IN` list, which is a fifth of the time, and in the lookup. |
+| A percentile of 8 groups | 2.0 to 2.1 | 1.5 | 1.0 | A lookup of a string column is evaluated for each entry of its dictionary. Hashing each row was 30%. |
+| Top 10 of 160,000 shipments | 3.5 | 3.3 | 1.2 | The same probe |
+
+The last misses the aim of twice DuckDB's time. Over half of it is cache misses in the hash table and the states: a thread's 45,000 groups take 3 MB, because a 64-bit key with its null flag
+has 16 bytes, and so has each `min` and `max`.
+
 ## Next steps
 
-1. Groups that do not reduce should be exchanged as rows. The state of `arg_max` is 23 bytes that do not pack, for columns of about 6.
+1. Keys and extremes of 8 bytes, and a typed state for [`arg_max`](ungrouped-rows.md#what-stands-in-the-way).
 2. Copying is the largest cost that remains. Scatter rows straight into per-partition buffers, and keep strings as dictionary codes through the exchange and the sort.
-3. Lookups of over 100,000 keys.
+3. Over 100,000 keys prune only by their range.
 4. Measure the speedup on separate machines, and trace a stage's fixed time.
 5. A join with a column of polygons runs in the client, and tests each point against each box. A grid of the boxes would give it a key.
 6. Exchanges do not read [cached aggregates](cached-aggregates.md).

@@ -163,6 +163,11 @@ LARGE_QUERIES = [
     "SELECT id FROM {t} ORDER BY key + 1, id DESC LIMIT 5 OFFSET 5000000",
     # The first few pages of each node cover most of these rows.
     "SELECT count(DISTINCT key * 7919) FROM {t} WHERE id < 2400000",
+    # These groups do not reduce their rows, apart from a frequent key that starts late.
+    "SELECT count(*), sum(latest), sum(n * n), min(label) FROM (SELECT arg_max(id + key, id) AS latest,"
+    " count(*) AS n, max(key::TEXT) AS label FROM {t} GROUP BY key * 99, nullif(id % 2, 0))",
+    "SELECT CASE WHEN id < 3000000 OR id % 9 > 0 THEN key * 99 END AS k, count(*) AS n, avg(id) FROM {t}"
+    " GROUP BY 1 ORDER BY n DESC, k LIMIT 10",
 ]
 
 

@@ -1,9 +1,10 @@
 //! What a stage computes, as the payload of its tasks.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use restow_sandbox::Program;
-use restow_scan::CompiledScan;
-use restow_types::{Error, Result, deserialize};
+use restow_types::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 const MAX_PROGRAM_COUNT: usize = 64;
@@ -43,14 +44,13 @@ pub(crate) struct OperatorDefinition {
 }
 
 impl ScanDefinition {
-    pub fn compile_scan(&self) -> Result<CompiledScan> {
+    pub fn load_programs(&self) -> Result<Vec<Arc<Program>>> {
         if self.programs.len() > MAX_PROGRAM_COUNT {
             return Err(Error::invalid_input(format!(
                 "the number of programs is {}; the limit is {MAX_PROGRAM_COUNT} per request",
                 self.programs.len()
             )));
         }
-        let programs = self.programs.iter().map(|binary| Program::load(binary)).collect::<Result<_>>()?;
-        CompiledScan::new(&deserialize(&self.plan)?, programs)
+        self.programs.iter().map(|binary| Program::load(binary)).collect()
     }
 }

@@ -22,7 +22,7 @@ const MIN_ROWS_PER_ENTRY: usize = 2;
 /// How some expressions read their columns.
 #[derive(Clone, Default)]
 pub(crate) struct SlotUses {
-    /// Of the strings and binary values that a function or a pattern reads.
+    /// Of the strings and binary values that a function, a pattern or a lookup reads.
     function_slots: Vec<Slot>,
     /// Of the columns that are read other than as an array.
     stored_slots: Vec<Slot>,
@@ -56,9 +56,10 @@ impl SlotUses {
                     self.add_array(*slot, array_use);
                     continue;
                 }
-                (Operation::Call(_) | Operation::Like { .. }, Operation::Column(slot))
-                    if operand.column_type.has_bytes() && node.find_only_slot().is_some() =>
-                {
+                (
+                    Operation::Call(_) | Operation::Like { .. } | Operation::Lookup { .. },
+                    Operation::Column(slot),
+                ) if operand.column_type.has_bytes() && node.find_only_slot().is_some() => {
                     self.function_slots.push(*slot);
                 }
                 _ => {}

@@ -170,7 +170,7 @@ impl Job {
             });
             last_step = Some((ScanStep::ReadContainers, definition.clone()));
             if let Some(groups) = PartialGroups::new(scan.compiled)? {
-                let counts_values = (groups.get_streams().len() > 1).then_some(ScanStep::CountDistinctValues);
+                let counts_values = groups.has_distinct_values().then_some(ScanStep::CountDistinctValues);
                 let mut partial_groups = None;
                 for step in [ScanStep::ReadContainers].into_iter().chain(counts_values) {
                     let definition = StageDefinition {

@@ -1,7 +1,6 @@
 //! Scans the containers of a task in this process, in pages that are far larger than those of a client's scan.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use restow_format::{DeletedRows, RowIdBitmap, decode_deletion_block};
 use restow_protocol::messages::query::ScanTask;
-use restow_scan::{CompiledScan, PageOptions, ScanStatistics, ScanTarget};
+use restow_scan::{CompiledScan, Page, PageOptions, ScanStatistics, ScanTarget};
 use restow_sql::BatchStream;
 use restow_types::{Error, Result, TableId};
 
@@ -23,6 +22,13 @@ const ROW_PAGE_DURATION: Duration = Duration::from_millis(100);
 
 /// The stripes that one thread has yet to scan.
 pub(super) type ThreadShare = Vec<(ScanTask, OpenContainer)>;
+
+/// Reads a share page by page.
+pub(super) struct ShareScan {
+    worker: Arc<Worker>,
+    share: ThreadShare,
+    statistics: Arc<Mutex<ScanStatistics>>,
+}
 
 /// Returns consecutive stripes for each thread, and the indices of the containers that cannot be opened.
 pub(super) async fn divide_containers(
@@ -77,49 +83,60 @@ pub(super) fn add_deleted_rows(shares: &mut [ThreadShare], deletion_blocks: &[By
     Ok(())
 }
 
-/// Returns the batches of every page. A page of groups ends at `max_group_bytes`.
-pub(super) fn scan_containers(
-    worker: Arc<Worker>,
-    scan: Arc<CompiledScan>,
-    mut share: ThreadShare,
-    max_group_bytes: Arc<AtomicU64>,
-    statistics: Arc<Mutex<ScanStatistics>>,
-) -> BatchStream {
-    if scan.prefers_later_rows() {
-        share.reverse();
+impl ShareScan {
+    /// `scan` determines the order of the stripes.
+    pub fn new(
+        worker: Arc<Worker>,
+        scan: &CompiledScan,
+        mut share: ThreadShare,
+        statistics: Arc<Mutex<ScanStatistics>>,
+    ) -> Self {
+        if scan.prefers_later_rows() {
+            share.reverse();
+        }
+        Self { worker, share, statistics }
     }
-    let defaults = PageOptions { use_filter_cache: false, ..PageOptions::default() };
-    let options = match scan.has_partial_groups() {
-        true => PageOptions { max_group_count: u64::MAX, max_duration: GROUP_PAGE_DURATION, ..defaults },
-        false => PageOptions { max_duration: ROW_PAGE_DURATION, ..defaults },
-    };
-    let scan_page =
-        Arc::new(move |share: ThreadShare| {
+
+    /// Returns the next page of `scan`, which ends at `max_bytes`, or `None` after the last.
+    pub async fn scan_page(&mut self, scan: &Arc<CompiledScan>, max_bytes: u64) -> Result<Option<Page>> {
+        if self.share.is_empty() {
+            return Ok(None);
+        }
+        let options = PageOptions {
+            max_bytes,
+            max_group_count: u64::MAX,
+            max_duration: if scan.has_partial_groups() { GROUP_PAGE_DURATION } else { ROW_PAGE_DURATION },
+            use_filter_cache: false,
+            ..PageOptions::default()
+        };
+        let (worker, scan) = (self.worker.clone(), scan.clone());
+        let share = std::mem::take(&mut self.share);
+        let scan_share = move || {
             let targets =
                 Vec::from_iter(share.iter().map(|(task, (store, manifest, deleted_rows))| {
                     ScanTarget::new(task.manifest.container, manifest, store.as_ref(), deleted_rows)
                         .with_range(task.stripe, task.cursor, task.row_count_limit)
                 }));
-            let mut options = options.clone();
-            if scan.has_partial_groups() {
-                options.max_bytes = max_group_bytes.load(Ordering::Relaxed);
-            }
-            let page = scan.scan_page(&targets, &worker.resources.cache, &options)?;
-            *statistics.lock() += page.statistics;
-            let remaining = share.into_iter().zip(page.cursors);
-            let remaining = remaining.filter_map(|((task, container), cursor)| {
-                Some((ScanTask { cursor: cursor?, ..task }, container))
-            });
-            Result::<_>::Ok((stream::iter(page.batches).map(Ok), remaining.collect()))
-        });
-    let scan_next = move |share: ThreadShare| {
-        let scan_page = scan_page.clone();
-        async move {
-            if share.is_empty() {
-                return Ok(None);
-            }
-            tokio::task::spawn_blocking(move || scan_page(share)).await.map_err(Error::internal)?.map(Some)
-        }
-    };
-    stream::try_unfold(share, scan_next).try_flatten().boxed()
+            let page = scan.scan_page(&targets, &worker.resources.cache, &options);
+            page.map(|page| (page, share))
+        };
+        let (page, share) = tokio::task::spawn_blocking(scan_share).await.map_err(Error::internal)??;
+        *self.statistics.lock() += page.statistics;
+        let remaining = share.into_iter().zip(&page.cursors);
+        self.share = remaining
+            .filter_map(|((task, container), cursor)| {
+                Some((ScanTask { cursor: (*cursor)?, ..task }, container))
+            })
+            .collect();
+        Ok(Some(page))
+    }
+
+    /// Returns the batches of every page of `scan`, which does not aggregate.
+    pub fn into_batches(self, scan: Arc<CompiledScan>) -> BatchStream {
+        let scan_next = |(mut share, scan): (Self, _)| async move {
+            let page = share.scan_page(&scan, PageOptions::default().max_bytes).await?;
+            Result::<_>::Ok(page.map(|page| (stream::iter(page.batches).map(Ok), (share, scan))))
+        };
+        stream::try_unfold((self, scan), scan_next).try_flatten().boxed()
+    }
 }

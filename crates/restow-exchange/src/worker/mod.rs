@@ -3,7 +3,7 @@
 mod admission;
 mod block_writer;
 mod container_scan;
-mod page_size;
+mod page_choice;
 mod partition_writer;
 mod stage;
 mod task;

@@ -34,11 +34,16 @@ struct PendingRows {
 
 pub(super) struct PartitionWriter {
     streams: Vec<(StreamLayout, PendingRows)>,
+    /// For all streams together.
     max_pending_bytes: usize,
     /// Those of the latest flush, which has stored a copy of the exact size.
     encoded_bytes: Vec<u8>,
     store: ChunkStore,
     report: TaskReport,
+}
+
+pub(super) fn select_partition(hash: u32, partition_count: usize) -> u32 {
+    ((u64::from(hash) * partition_count as u64) >> 32) as u32
 }
 
 impl PartitionWriter {
@@ -50,7 +55,7 @@ impl PartitionWriter {
     ) -> Self {
         Self {
             streams: layouts.iter().map(|layout| (layout.clone(), PendingRows::default())).collect(),
-            max_pending_bytes: max_pending_bytes / layouts.len(),
+            max_pending_bytes,
             encoded_bytes: Vec::new(),
             store,
             report: TaskReport {
@@ -73,7 +78,7 @@ impl PartitionWriter {
         for start in (0..rows.num_rows()).step_by(max_row_count) {
             let rows = rows.slice(start, max_row_count.min(rows.num_rows() - start));
             let (layout, pending) = &mut self.streams[stream_index];
-            let select_partition = |hash: &u32| ((u64::from(*hash) * partition_count as u64) >> 32) as u32;
+            let select_partition = |hash: &u32| select_partition(*hash, partition_count);
             match &layout.partitioning {
                 Partitioning::Hash(indices) if indices.is_empty() => {
                     pending.partitions.extend(std::iter::repeat_n(default_partition, rows.num_rows()));
@@ -92,8 +97,13 @@ impl PartitionWriter {
             // A row without columns still has to be read.
             pending.byte_count += measure_batch(&rows).max(rows.num_rows());
             pending.batches.push(rows);
-            if pending.partitions.len() >= max_row_count || pending.byte_count >= self.max_pending_bytes {
+            if pending.partitions.len() >= max_row_count {
                 self.flush_stream(stream_index)?;
+            }
+            let sizes = self.streams.iter().map(|(_, pending)| pending.byte_count);
+            if sizes.clone().sum::<usize>() >= self.max_pending_bytes {
+                let largest = sizes.enumerate().max_by_key(|(_, byte_count)| *byte_count);
+                self.flush_stream(largest.map_or(stream_index, |(index, _)| index))?;
             }
         }
         Ok(())

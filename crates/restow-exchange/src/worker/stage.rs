@@ -17,7 +17,8 @@ pub(super) enum Source {
     /// The task's inputs, which the operators read.
     Inputs,
     Rows(Arc<CompiledScan>),
-    PartialGroups(Arc<CompiledScan>, PartialGroups),
+    /// Also has the scan of the rows, if they need not be grouped.
+    PartialGroups(Arc<CompiledScan>, PartialGroups, Option<Arc<CompiledScan>>),
     CountedGroups(PartialGroups),
     MergedGroups(PartialGroups),
 }
@@ -50,11 +51,15 @@ impl Stage {
         let mut result_column_count = 0;
         let source = match scan {
             None => Source::Inputs,
-            Some((step, scan)) => {
-                let scan = Arc::new(scan.compile_scan()?);
+            Some((step, definition)) => {
+                let plan = deserialize(&definition.plan)?;
+                let scan = Arc::new(CompiledScan::new(&plan, definition.load_programs()?)?);
                 result_column_count = scan.get_result_schema().fields().len();
                 match (step, PartialGroups::new(&scan)?) {
-                    (ScanStep::ReadContainers, Some(groups)) => Source::PartialGroups(scan, groups),
+                    (ScanStep::ReadContainers, Some(groups)) => {
+                        let row_scan = groups.compile_row_scan(plan).map(Arc::new);
+                        Source::PartialGroups(scan, groups, row_scan)
+                    }
                     (ScanStep::CountDistinctValues, Some(groups)) => Source::CountedGroups(groups),
                     (ScanStep::MergeGroups, Some(groups)) => Source::MergedGroups(groups),
                     (_, None) => Source::Rows(scan),
@@ -69,7 +74,7 @@ impl Stage {
         };
         // The inputs that the source and the operators read.
         let (layouts, input_count) = match (&source, &operators) {
-            (Source::PartialGroups(_, groups), None) => (list_layouts(groups), 0),
+            (Source::PartialGroups(_, groups, _), None) => (list_layouts(groups), 0),
             (Source::CountedGroups(groups), None) => (list_layouts(groups), 1),
             (Source::MergedGroups(_), None) => (
                 vec![StreamLayout {

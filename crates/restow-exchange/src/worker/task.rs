@@ -12,14 +12,14 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use restow_protocol::messages::exchange::{RunExchangeTask, TaskOutcome, TaskReport, TaskWork};
-use restow_scan::{PartialGroups, PartitionMerger, ScanStatistics};
+use restow_scan::{CompiledScan, PartialGroups, PartitionMerger, ScanStatistics};
 use restow_sql::{BatchStream, QueryMemory, WorkerLimits};
 use restow_types::{Error, Result};
 use tokio::task::JoinSet;
 
 use super::block_writer::BlockWriter;
-use super::container_scan::{ThreadShare, add_deleted_rows, divide_containers, scan_containers};
-use super::page_size::PageSize;
+use super::container_scan::{ShareScan, ThreadShare, add_deleted_rows, divide_containers};
+use super::page_choice::PageChoice;
 use super::partition_writer::PartitionWriter;
 use super::stage::{Source, Stage};
 use super::{Exchange, Worker};
@@ -194,24 +194,15 @@ impl Task {
         slice: Range<u32>,
         mut write_rows: impl FnMut(usize, &RecordBatch, &mut dyn FnMut(&[u32])) -> Result<()>,
     ) -> Result<()> {
-        let mut page_size = PageSize::new(self.get_buffer_bytes() as u64);
-        let page_bytes = page_size.byte_count.clone();
-        let start_scan = |scan: &Arc<_>| {
-            scan_containers(self.worker.clone(), Arc::clone(scan), share, page_bytes, self.statistics.clone())
-        };
+        let start_scan = |scan| ShareScan::new(self.worker.clone(), scan, share, self.statistics.clone());
         let mut inputs: Vec<BatchStream> = Vec::new();
         match &self.stage.source {
             Source::Inputs => {}
-            Source::Rows(scan) => inputs.push(start_scan(scan)),
-            Source::PartialGroups(scan, groups) => {
-                let mut pages = start_scan(scan);
-                while let Some(page) = pages.try_next().await? {
-                    for (index, rows) in groups.split_page(&page)?.iter().enumerate() {
-                        write_rows(index, rows, &mut |hashes| page_size.record_hashes(index, hashes))?;
-                    }
-                    page_size.finish_page(&page.columns()[..groups.get_streams()[0].key_count])?;
-                }
-                return Ok(());
+            Source::Rows(scan) => inputs.push(start_scan(scan).into_batches(scan.clone())),
+            Source::PartialGroups(scan, groups, row_scan) => {
+                return self
+                    .write_groups(start_scan(scan), scan, groups, row_scan.as_ref(), write_rows)
+                    .await;
             }
             Source::CountedGroups(groups) => {
                 let states = self.merge_groups(groups, &slice).await?.into_states()?;
@@ -255,6 +246,39 @@ impl Task {
             write_rows(0, &rows, &mut |_| {})?;
         }
         Ok(())
+    }
+
+    /// Writes each page of `share` as the groups of `scan`, or as the rows of `row_scan`.
+    async fn write_groups(
+        &self,
+        mut share: ShareScan,
+        scan: &Arc<CompiledScan>,
+        groups: &PartialGroups,
+        row_scan: Option<&Arc<CompiledScan>>,
+        mut write_rows: impl FnMut(usize, &RecordBatch, &mut dyn FnMut(&[u32])) -> Result<()>,
+    ) -> Result<()> {
+        let mut choice = PageChoice::new(self.get_buffer_bytes() as u64, self.request.partition_count);
+        loop {
+            choice.is_grouped |= row_scan.is_none();
+            let page_scan = row_scan.filter(|_| !choice.is_grouped).unwrap_or(scan);
+            let Some(page) = share.scan_page(page_scan, choice.byte_count).await? else { return Ok(()) };
+            let Some(first_batch) = page.batches.first() else { continue };
+            let key_count = if choice.is_grouped { groups.get_streams()[0].key_count } else { 0 };
+            let mut output_count = 0;
+            for batch in &page.batches {
+                let streams =
+                    if choice.is_grouped { groups.split_page(batch) } else { groups.split_rows(batch) }?;
+                for (index, rows) in &streams {
+                    write_rows(*index, rows, &mut |hashes| choice.record_hashes(*index, hashes))?;
+                }
+                output_count += streams.iter().map(|(_, rows)| rows.num_rows()).max().unwrap_or(0);
+            }
+            choice.finish_page(
+                &first_batch.columns()[..key_count],
+                page.statistics.rows_matched,
+                output_count,
+            )?;
+        }
     }
 
     async fn merge_groups<'a>(

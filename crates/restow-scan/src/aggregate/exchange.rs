@@ -2,19 +2,21 @@
 //!
 //! A page becomes several streams of rows, each of which can be partitioned by its keys. Stream 0 has the groups' states.
 //! Each `count(DISTINCT x)` has a stream of the pairs of a group and a value, so that even one group is divided.
+//! Otherwise stream 1 has the rows that were not grouped.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use arrow::array::{Int64Array, RecordBatch};
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use restow_types::{ColumnType, Error, Result};
 
 use super::Accumulator;
 use super::merge::{GroupSchema, MergeTable};
+use super::ungrouped::UngroupedRows;
 use crate::order::sort_columns;
 use crate::output::{OutputKind, concatenate_pieces};
-use crate::{CompiledScan, GroupLimit};
+use crate::{CompiledScan, GroupLimit, ScanPlan};
 
 /// The rows of one stream.
 #[derive(Clone)]
@@ -27,6 +29,7 @@ pub struct StreamSchema {
 pub struct PartialGroups {
     groups: GroupSchema,
     distinct_pairs: Vec<(usize, GroupSchema)>,
+    ungrouped_rows: Option<UngroupedRows>,
     streams: Vec<StreamSchema>,
     limit: Option<GroupLimit>,
     result_schema: SchemaRef,
@@ -37,7 +40,7 @@ pub struct PartialGroups {
 /// Merges the rows of some partitions of every stream.
 pub struct PartitionMerger<'a> {
     plan: &'a PartialGroups,
-    /// Indexed by stream.
+    /// Indexed by stream. Ungrouped rows go to the first.
     tables: Vec<MergeTable>,
 }
 
@@ -58,8 +61,12 @@ impl PartialGroups {
         let pair_streams =
             distinct_pairs.iter().map(|(_, pairs)| create_stream_schema(&pairs.key_types, &[]));
         let streams = [create_stream_schema(&groups.key_types, &state_types)].into_iter().chain(pair_streams);
+        let ungrouped_rows = UngroupedRows::new(scan, aggregation);
+        let row_stream = (ungrouped_rows.as_ref().filter(|_| distinct_pairs.is_empty()))
+            .map(|rows| create_stream_schema(&groups.key_types, &rows.list_argument_types()));
         Ok(Some(Self {
-            streams: streams.collect(),
+            streams: streams.chain(row_stream).collect(),
+            ungrouped_rows,
             latest_group_counts: (0..=distinct_pairs.len()).map(|_| AtomicUsize::new(0)).collect(),
             groups,
             distinct_pairs,
@@ -72,8 +79,35 @@ impl PartialGroups {
         &self.streams
     }
 
-    /// Returns the rows of each stream.
-    pub fn split_page(&self, page: &RecordBatch) -> Result<Vec<RecordBatch>> {
+    pub fn has_distinct_values(&self) -> bool {
+        !self.distinct_pairs.is_empty()
+    }
+
+    /// Returns a scan of the rows that `plan` groups, if they can be exchanged in place of the groups of any page but the first.
+    /// `plan` is that of the grouping, and each scan accepts the other's cursors.
+    pub fn compile_row_scan(&self, plan: ScanPlan) -> Option<CompiledScan> {
+        self.ungrouped_rows.as_ref()?.compile_row_scan(plan)
+    }
+
+    /// Like [`Self::split_page`], for a batch of the scan of [`Self::compile_row_scan`].
+    pub fn split_rows(&self, batch: &RecordBatch) -> Result<Vec<(usize, RecordBatch)>> {
+        let rows = self.ungrouped_rows.as_ref().ok_or_else(|| Error::internal("the rows must be grouped"))?;
+        self.create_batches(1, rows.split_rows(batch)?)
+    }
+
+    fn create_batches(
+        &self,
+        first_index: usize,
+        streams: Vec<Vec<ArrayRef>>,
+    ) -> Result<Vec<(usize, RecordBatch)>> {
+        let create_batch = |(index, columns): (usize, _)| {
+            Ok((index, RecordBatch::try_new(self.streams[index].schema.clone(), columns)?))
+        };
+        (first_index..).zip(streams).map(create_batch).collect()
+    }
+
+    /// Returns the rows of some streams, with their indices.
+    pub fn split_page(&self, page: &RecordBatch) -> Result<Vec<(usize, RecordBatch)>> {
         let key_count = self.groups.key_types.len();
         let mut streams = vec![page.columns().to_vec()];
         for (index, pairs) in &self.distinct_pairs {
@@ -81,8 +115,7 @@ impl PartialGroups {
             let lists = std::mem::replace(&mut streams[0][key_count + index], counts);
             streams.push(pairs.expand_page([&page.columns()[..key_count], &[lists]].concat())?);
         }
-        let streams = streams.into_iter().zip(&self.streams);
-        streams.map(|(columns, stream)| Ok(RecordBatch::try_new(stream.schema.clone(), columns)?)).collect()
+        self.create_batches(0, streams)
     }
 
     pub fn create_merger(&self) -> Result<PartitionMerger<'_>> {
@@ -110,6 +143,11 @@ impl PartialGroups {
 
 impl PartitionMerger<'_> {
     pub fn add_rows(&mut self, stream_index: usize, rows: &RecordBatch) -> Result<()> {
+        if let (1, [table], Some(ungrouped_rows)) =
+            (stream_index, &mut self.tables[..], &self.plan.ungrouped_rows)
+        {
+            return ungrouped_rows.aggregate_rows(rows, table);
+        }
         let table = self.tables.get_mut(stream_index);
         let table =
             table.ok_or_else(|| Error::internal(format!("the groups have no stream {stream_index}")))?;

@@ -118,6 +118,11 @@ impl<const WIDTH: usize> Entries for PackedRows<'_, WIDTH> {
         self.group_count += 1;
         self.group_count - 1
     }
+
+    #[inline(always)]
+    fn load_entry(&self, entry: usize) -> u64 {
+        self.groups.get(entry * if WIDTH == 0 { self.width } else { WIDTH }).copied().unwrap_or(0)
+    }
 }
 
 #[inline(always)]
@@ -367,9 +372,10 @@ impl GroupTable {
         let width = if WIDTH == 0 { self.width } else { WIDTH };
         let hasher = &*SLOT_HASHER;
         let hashes = Vec::from_iter(rows.chunks_exact(width).map(|row| hasher.hash_words(row)));
-        self.index.find_rows(&hashes, |row, group| {
+        let is_equal = |row: usize, group: usize| {
             are_words_equal(&rows[row * width..][..width], &self.words[group * width..][..width])
-        })
+        };
+        self.index.find_rows(&hashes, is_equal, |group| self.words.get(group * width).copied().unwrap_or(0))
     }
 
     /// Returns one array per key, with one row per group. A string is copied to each of its groups, at the cost of

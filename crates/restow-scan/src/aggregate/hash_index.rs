@@ -9,6 +9,8 @@ use foldhash::quality::RandomState;
 const CHUNK_ROWS: usize = 256;
 /// An index with more slots does not fit the L1 cache.
 const MAX_CACHED_SLOTS: usize = 1 << 12;
+/// The entries of an index with more slots seldom stay in the L2 cache.
+const MAX_SLOTS_OF_CACHED_ENTRIES: usize = 1 << 15;
 /// A smaller index grows by a factor of four, which reinserts fewer entries.
 const MAX_QUADRUPLED_SLOTS: usize = 1 << 17;
 /// A smaller index has a load of at most an eighth, since each collision is a mispredicted branch.
@@ -66,6 +68,10 @@ pub(super) trait Entries {
     fn is_equal(&self, row: usize, entry: usize) -> bool;
     /// Appends the key of `row`, and returns its index.
     fn append_entry(&mut self, row: usize) -> usize;
+    /// Returns any word of `entry` that a comparison reads, or 0 if there is no such entry.
+    fn load_entry(&self, _entry: usize) -> u64 {
+        0
+    }
 }
 
 /// Linear probing at a load of at most a half. A slot holds a hash and an entry's index plus 1, or is 0.
@@ -99,12 +105,18 @@ impl HashIndex {
         if self.slots.is_empty() { None } else { Self::probe_slots(&self.slots, hash, is_equal).ok() }
     }
 
-    /// Returns the entry of each of `hashes`, or `u32::MAX`. `is_equal` takes a row and an entry.
+    /// Returns the entry of each of `hashes`, or `u32::MAX`. `is_equal` takes a row and an entry, and `load_entry` is
+    /// like [`Entries::load_entry`].
     #[inline(always)]
-    pub fn find_rows(&self, hashes: &[u32], is_equal: impl Fn(usize, usize) -> bool) -> Vec<u32> {
+    pub fn find_rows(
+        &self,
+        hashes: &[u32],
+        is_equal: impl Fn(usize, usize) -> bool,
+        load_entry: impl Fn(usize) -> u64,
+    ) -> Vec<u32> {
         let mut entries = Vec::with_capacity(hashes.len());
         for hashes in hashes.chunks(CHUNK_ROWS) {
-            Self::load_slots(&self.slots, hashes);
+            Self::load_slots(&self.slots, hashes, &load_entry);
             let find_row = |(hash, row): (&u32, usize)| self.find_entry(*hash, |entry| is_equal(row, entry));
             let rows = hashes.iter().zip(entries.len()..);
             entries.extend(rows.map(|row| find_row(row).map_or(u32::MAX, |entry| entry as u32)));
@@ -114,10 +126,18 @@ impl HashIndex {
 
     /// These loads are independent, so their cache misses overlap. Those of the probes would not.
     #[inline(always)]
-    fn load_slots(slots: &[u64], hashes: &[u32]) {
+    fn load_slots(slots: &[u64], hashes: &[u32], load_entry: impl Fn(usize) -> u64) {
+        let get_slot = |hash: u32| slots[hash as usize & (slots.len() - 1)];
         if slots.len() > MAX_CACHED_SLOTS {
-            let mask = slots.len() - 1;
-            std::hint::black_box(hashes.iter().fold(0, |bits, hash| bits ^ slots[*hash as usize & mask]));
+            std::hint::black_box(hashes.iter().fold(0, |bits, hash| bits ^ get_slot(*hash)));
+        }
+        if slots.len() > MAX_SLOTS_OF_CACHED_ENTRIES {
+            let load_match = |hash: u32| {
+                let slot = get_slot(hash);
+                let entry = std::hint::select_unpredictable((slot >> 32) as u32 == hash, slot as u32, 1);
+                load_entry(entry.wrapping_sub(1) as usize)
+            };
+            std::hint::black_box(hashes.iter().fold(0, |bits, hash| bits ^ load_match(*hash)));
         }
     }
 
@@ -131,7 +151,7 @@ impl HashIndex {
             self.reserve_entries(indices.len());
             hashes.iter_mut().zip(first_row..).for_each(|(hash, row)| *hash = entries.hash_row(row));
             let slots = &mut self.slots[..];
-            Self::load_slots(slots, hashes);
+            Self::load_slots(slots, hashes, |entry| entries.load_entry(entry));
             for ((index, hash), row) in indices.iter_mut().zip(&*hashes).zip(first_row..) {
                 *index = match Self::probe_slots(slots, *hash, |entry| entries.is_equal(row, entry)) {
                     Ok(entry) => entry,

@@ -21,6 +21,7 @@ mod memoized_key;
 mod merge;
 mod partitions;
 mod sum;
+mod ungrouped;
 mod unnest;
 mod variance;
 mod varint;

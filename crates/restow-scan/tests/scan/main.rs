@@ -1,6 +1,7 @@
 //! Tests of the scan engine through its public API, over blocks in memory.
 
 mod batches;
+mod cached_groups;
 mod contract;
 mod edge_values;
 mod filter_cache;
@@ -11,3 +12,4 @@ mod lookups;
 mod model;
 mod page_limits;
 mod pruning;
+mod ungrouped_rows;
