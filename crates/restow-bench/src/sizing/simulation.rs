@@ -137,6 +137,7 @@ fn fill_table(
             placement_group,
             unavailable_nodes: Vec::new(),
             slow_nodes: Vec::new(),
+            spreads_appends: true,
         })?;
         cluster.announce_changes();
         cluster.plan_changes(&NodeHealth::default());

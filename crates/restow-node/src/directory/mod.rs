@@ -259,6 +259,7 @@ impl DirectoryService {
                 placement_group,
                 unavailable_nodes: unavailable_nodes.clone(),
                 slow_nodes: slow_nodes.clone(),
+                spreads_appends: active_nodes.len() >= crate::repair::slow_nodes::MIN_NODE_COUNT,
             };
             self.get_replica()?.propose(&command).await?;
             let placement = self

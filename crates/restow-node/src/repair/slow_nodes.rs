@@ -12,7 +12,7 @@ const SAMPLE_COUNT: usize = 24;
 /// A node is slow if its mean delay exceeds twice the median node's by this much.
 const MIN_EXCESS_DELAY: Duration = Duration::from_millis(2);
 /// In a smaller cluster, the other nodes' share of the new containers would grow too much.
-const MIN_NODE_COUNT: usize = 20;
+pub const MIN_NODE_COUNT: usize = 20;
 const MAX_SLOW_NODE_DIVISOR: usize = 4;
 
 /// The durations of each node's latest probes.

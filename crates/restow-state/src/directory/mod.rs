@@ -3,6 +3,7 @@
 mod announcements;
 mod assignments;
 mod balancing;
+mod busy_nodes;
 mod incarnations;
 mod migration;
 mod names;
@@ -24,6 +25,7 @@ use restow_types::{
 };
 
 pub use announcements::{Announcer, BackgroundIntervals};
+use busy_nodes::BusyNodes;
 pub use incarnations::StartIncarnation;
 pub use names::{NameChange, NameCommand};
 pub use placement::{ChangeStep, compute_weight};
@@ -81,6 +83,9 @@ pub enum DirectoryCommand {
         /// They would delay its appends.
         #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
         slow_nodes: Vec<NodeId>,
+        /// Whether it avoids the nodes of the table's latest containers, and is not led by a replica of the table's log.
+        #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
+        spreads_appends: bool,
     },
     /// Replaces [`Placement::weight`] of each container that is placed.
     SetContainerWeights {
@@ -231,20 +236,34 @@ impl DirectoryState {
                         is_dropped: false,
                     };
                     self.tables.add_entry(entry);
-                    self.place_group(GroupId::Table(id), &[], &unavailable_nodes, &absent_nodes, &[]);
+                    self.place_group(
+                        GroupId::Table(id),
+                        &[],
+                        &unavailable_nodes,
+                        &absent_nodes,
+                        &BusyNodes::default(),
+                    );
                 }
             }
-            DirectoryCommand::PlaceContainer { key, placement_group, unavailable_nodes, slow_nodes } => {
+            DirectoryCommand::PlaceContainer {
+                key,
+                placement_group,
+                unavailable_nodes,
+                slow_nodes,
+                spreads_appends,
+            } => {
                 if self.get_table(key.table).is_none_or(|table| table.is_dropped) {
                     return Err(Error::invalid_input(format!("table {} does not exist", key.table)));
                 }
                 if !self.released_containers.contains(&key) {
+                    let busy_nodes =
+                        if spreads_appends { self.find_busy_nodes(key) } else { BusyNodes::default() };
                     self.place_group(
                         GroupId::Container(key),
                         &placement_group,
                         &unavailable_nodes,
                         &[],
-                        &slow_nodes,
+                        &BusyNodes { slow_nodes, ..busy_nodes },
                     );
                 }
             }

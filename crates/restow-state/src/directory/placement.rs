@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use restow_types::{ContentHash, Error, GroupId, NodeId, Result, serialize};
 use serde::{Deserialize, Serialize};
 
+use super::busy_nodes::BusyNodes;
 use super::{
     CONTAINER_REPLICA_COUNT, DirectoryState, InitialReplica, NodeEntry, NodeState, Placement, ReplicaChange,
     get_replica_count,
@@ -50,8 +51,9 @@ impl DirectoryState {
         self.changing_groups.iter().map(|group| (*group, &self.placements[group]))
     }
 
-    /// Prefers available nodes, then unused racks, then nodes that are not slow, then `placement_group`, then nodes with little load. The first
-    /// replica is the available one that is first in the fewest groups.
+    /// Prefers available nodes, then unused racks, then nodes that are not slow, then `placement_group`, then nodes
+    /// without a recent container, then nodes with little load. The first replica is the available one that is least busy,
+    /// and then first in the fewest groups.
     ///
     /// An unavailable node is chosen only when too few are available, so that the group has its full size and
     /// the node catches up when it returns. One of `absent_nodes`, or a lost one, is instead added by a later change.
@@ -61,7 +63,7 @@ impl DirectoryState {
         placement_group: &[NodeId],
         unavailable_nodes: &[NodeId],
         absent_nodes: &[NodeId],
-        slow_nodes: &[NodeId],
+        BusyNodes { slow_nodes, log_replicas, recent_replicas, led_containers }: &BusyNodes,
     ) {
         if self.placements.contains_key(&group) {
             return;
@@ -86,6 +88,7 @@ impl DirectoryState {
                     count_same_rack_nodes(node, &chosen),
                     slow_nodes.contains(&node.info.id),
                     ends_placement_group,
+                    recent_replicas.contains(&node.info.id),
                     load,
                     compute_tie_breaker(node),
                 )
@@ -97,7 +100,14 @@ impl DirectoryState {
             chosen.retain(is_present);
         }
         chosen.sort_by_key(|node| {
-            (is_unavailable(node), slow_nodes.contains(&node.info.id), node.load.first_replica_count)
+            let id = &node.info.id;
+            (
+                is_unavailable(node),
+                slow_nodes.contains(id),
+                log_replicas.contains(id),
+                led_containers.get(id),
+                node.load.first_replica_count,
+            )
         });
         let replicas =
             chosen.iter().map(|node| InitialReplica { node: node.info.id, boot_nonce: node.boot_nonce });

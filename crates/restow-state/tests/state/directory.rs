@@ -53,6 +53,7 @@ pub fn place_container(
             placement_group: Vec::new(),
             unavailable_nodes: unavailable_nodes.to_vec(),
             slow_nodes: Vec::new(),
+            spreads_appends: false,
         })
         .unwrap();
     directory.get_placement(GroupId::Container(key)).unwrap().replicas.clone()
@@ -81,6 +82,7 @@ fn a_container_avoids_slow_nodes_unless_a_rack_has_no_other_and_then_does_not_st
             placement_group: [0, 1, 2].map(NodeId).into(),
             unavailable_nodes: Vec::new(),
             slow_nodes: slow_nodes.clone(),
+            spreads_appends: false,
         };
         directory.apply(command).unwrap();
         let replicas = &directory.get_placement(GroupId::Container(key)).unwrap().replicas;
@@ -90,6 +92,38 @@ fn a_container_avoids_slow_nodes_unless_a_rack_has_no_other_and_then_does_not_st
         );
         assert_eq!(replicas[2].0 % 3, 1);
     }
+}
+
+#[test]
+fn a_node_that_is_no_longer_slow_does_not_take_the_appends_of_all_streams() {
+    const NODE: NodeId = NodeId(17);
+    let place_containers = |spreads_appends| {
+        let mut directory = create_directory(120);
+        let log_replicas = directory.get_placement(GroupId::Table(TableId(0))).unwrap().replicas.clone();
+        let place_container = |container| {
+            let key = ContainerKey { table: TableId(0), container: ContainerId(container) };
+            let command = DirectoryCommand::PlaceContainer {
+                key,
+                placement_group: Vec::new(),
+                unavailable_nodes: Vec::new(),
+                slow_nodes: Vec::from_iter((container < 2400).then_some(NODE)),
+                spreads_appends,
+            };
+            directory.apply(command).unwrap();
+            directory.get_placement(GroupId::Container(key)).unwrap().replicas.clone()
+        };
+        let placements = Vec::from_iter((0..2464).map(place_container));
+        let count_latest =
+            |is_counted: fn(&&Vec<NodeId>) -> bool| placements[2400..].iter().filter(is_counted).count();
+        let log_leader_count = placements.iter().filter(|it| log_replicas.contains(&it[0])).count();
+        (count_latest(|it| it.contains(&NODE)), count_latest(|it| it[0] == NODE), log_leader_count)
+    };
+    let (replica_count, leader_count, log_leader_count) = place_containers(true);
+    assert!((3..=4).contains(&replica_count) && leader_count <= 2, "{replica_count}, {leader_count}");
+    assert_eq!(log_leader_count, 0);
+    // The entries of storage format 3 still have their earlier effect.
+    let (replica_count, leader_count, _) = place_containers(false);
+    assert!(replica_count >= 55 && leader_count >= 15, "{replica_count}, {leader_count}");
 }
 
 #[test]
@@ -108,6 +142,7 @@ fn a_stream_stays_on_its_nodes_for_placement_groups_that_need_no_balancing() {
                 placement_group,
                 unavailable_nodes: Vec::new(),
                 slow_nodes: Vec::new(),
+                spreads_appends: true,
             })
             .unwrap();
         let replicas = directory.get_placement(GroupId::Container(key)).unwrap().replicas.clone();
