@@ -84,6 +84,8 @@ pub struct PushRows {
     pub parts: Vec<BlockPart>,
     /// Set for the parts of a large append. The receiver answers once it has ordered and encoded them.
     pub is_bulk: bool,
+    /// Set while the sender's appends wait for congested nodes. Only then does the receiver poll those that it forwards to.
+    pub has_waiting_appends: bool,
 }
 
 impl Request for PushRows {

@@ -3,13 +3,16 @@
 //! While rows keep arriving, a full tail is **flushed** into a buffered segment, which stays in memory. Many of those are
 //! **spilled** together, as one segment with a file. So a row is encoded twice and written once. A restart fetches the
 //! rows that were only in memory again. journal/index-upkeep.md has the measurements.
+//!
+//! The partitions of an index fill at about the same rate, so all nodes would encode at the same moments. A copy's first
+//! flush and spill after a pause therefore come early, by its **phase**.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use restow_format::DeletedRows;
-use restow_types::{KeyAxis, Result};
+use restow_types::{KeyAxis, PartitionId, Result};
 
 use crate::merge::MIN_GROWTH_FACTOR;
 use crate::segment_writer::needs_file;
@@ -25,6 +28,8 @@ const MIN_FLUSH_BYTES: usize = 32 << 10;
 const IDLE_TIME: Duration = Duration::from_secs(5);
 /// They stay in the tail, and then in buffered segments, at most this long each.
 const MAX_BUFFER_TIME: Duration = Duration::from_secs(60);
+/// An early spill has at least this share of the usual size.
+const MIN_SPILL_SHARE: f64 = 0.25;
 /// The small segments, which have no file, exceed this in all only while their merges are behind.
 const MAX_SMALL_SEGMENT_BYTES: usize = 4 << 20;
 /// A query tests this many rows of a tail in the time that it needs for one more segment.
@@ -43,6 +48,10 @@ pub(crate) struct BufferPolicy {
     arrival_time: Mutex<Instant>,
     /// When the tail was first seen with [`MIN_FULL_TAIL_BYTES`], since the last flush.
     tail_growth_time: Mutex<Option<Instant>>,
+    /// From 0 to 1, which is not early.
+    phase: Mutex<f64>,
+    /// The end of the first flush since rows began to arrive after a pause.
+    first_flush_time: Mutex<Option<Instant>>,
 }
 
 impl Default for BufferPolicy {
@@ -52,18 +61,36 @@ impl Default for BufferPolicy {
             budget_bytes: AtomicUsize::new(2 * MIN_FULL_TAIL_BYTES),
             arrival_time: Mutex::new(Instant::now()),
             tail_growth_time: Mutex::default(),
+            phase: Mutex::new(1.0),
+            first_flush_time: Mutex::default(),
         }
     }
 }
 
 impl BufferPolicy {
     pub fn record_new_rows(&self) {
-        *self.arrival_time.lock() = Instant::now();
+        let now = Instant::now();
+        if now - std::mem::replace(&mut *self.arrival_time.lock(), now) >= IDLE_TIME {
+            *self.first_flush_time.lock() = None;
+        }
     }
 
     pub fn record_flush(&self) {
         self.tail_query_cost.store(0, Ordering::Relaxed);
         *self.tail_growth_time.lock() = None;
+        self.first_flush_time.lock().get_or_insert_with(Instant::now);
+    }
+
+    fn get_due_tail_bytes(&self) -> usize {
+        let phase = if self.first_flush_time.lock().is_none() { *self.phase.lock() } else { 1.0 };
+        MIN_FULL_TAIL_BYTES + (phase * (self.get_full_tail_bytes() - MIN_FULL_TAIL_BYTES) as f64) as usize
+    }
+
+    /// Returns the share of its usual size at which the spill of `inputs` is due.
+    fn get_due_spill_share(&self, inputs: &[Segment]) -> f64 {
+        let first_flush_time = *self.first_flush_time.lock();
+        let is_first = inputs.iter().any(|it| it.blocks.buffer_time <= first_flush_time);
+        if is_first { MIN_SPILL_SHARE + (1.0 - MIN_SPILL_SHARE) * *self.phase.lock() } else { 1.0 }
     }
 
     fn is_idle(&self) -> bool {
@@ -83,6 +110,11 @@ impl PartitionStore {
     /// Lets the buffered segments grow toward `byte_count`, and the tail toward half of it.
     pub fn set_buffer_budget(&self, byte_count: usize) {
         self.policy.budget_bytes.store(byte_count.max(2 * MIN_FULL_TAIL_BYTES), Ordering::Relaxed);
+    }
+
+    /// Gives all copies of `partition` the same phase, and partitions with close ids distant ones.
+    pub fn set_buffer_phase(&self, partition: PartitionId) {
+        *self.policy.phase.lock() = (partition.0 as f64 * std::f64::consts::SQRT_2).fract();
     }
 
     /// Counts a query of `contents` toward a flush.
@@ -114,7 +146,7 @@ impl PartitionStore {
         let byte_count = tail.estimate_bytes();
         let is_old =
             || policy.tail_growth_time.lock().get_or_insert_with(Instant::now).elapsed() >= MAX_BUFFER_TIME;
-        byte_count >= policy.get_full_tail_bytes()
+        byte_count >= policy.get_due_tail_bytes()
             || (byte_count >= MIN_FULL_TAIL_BYTES && (is_old() || policy.is_idle()))
             || (byte_count >= MIN_FLUSH_BYTES
                 && policy.tail_query_cost.load(Ordering::Relaxed) >= tail.count_rows() * ROW_FLUSH_COST)
@@ -149,11 +181,14 @@ impl PartitionStore {
         let decoded_bytes = inputs.iter().map(|it| it.blocks.decoded_bytes).sum();
         let is_old =
             |it: &Segment| it.blocks.buffer_time.is_some_and(|time| time.elapsed() >= MAX_BUFFER_TIME);
-        let is_due = decoded_bytes >= self.limit_spill_bytes(max_bytes)
-            // The rest of the budget is for the rows that arrive meanwhile.
-            || encoded_bytes >= self.policy.get_budget_bytes() / 4 * 3
+        // The rest of the budget is for the rows that arrive meanwhile.
+        let fill_share = (encoded_bytes as f64 / (self.policy.get_budget_bytes() / 4 * 3) as f64)
+            .max(decoded_bytes as f64 / self.limit_spill_bytes(max_bytes) as f64);
+        let is_due = fill_share >= 1.0
             || (needs_file(&self.layout, encoded_bytes, decoded_bytes)
-                && (inputs.iter().any(is_old) || (self.policy.is_idle() && !self.is_flush_due())));
+                && (fill_share >= self.policy.get_due_spill_share(&inputs)
+                    || inputs.iter().any(is_old)
+                    || (self.policy.is_idle() && !self.is_flush_due())));
         Some(inputs).filter(|inputs| is_due && !inputs.is_empty())
     }
 

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -15,6 +15,7 @@ use restow_format::EncodedBlock;
 use restow_partition::{BlockSplitter, PartitionBatch};
 use restow_protocol::messages::index_feed::{BlockPart, EncodedPartitionRows};
 use restow_protocol::page_payload::encode_batches;
+use restow_scheduler::get_core_count;
 use restow_state::table::TableSnapshot;
 use restow_types::{Error, Lineage, NodeId, Result, TableId, TableVersion};
 use tokio::time::timeout;
@@ -42,6 +43,9 @@ const MIN_BULK_ROW_COUNT: u64 = 1 << 19;
 const SPLIT_GROWTH_FACTOR: usize = 4;
 /// The parts of one container's admitted appends may take this share of the memory for new rows.
 const ADMISSION_DIVISOR: usize = 4;
+/// Nor may those appends exceed what its cores replicate, split and send in about 0.2 s. A backlog that is admitted at once
+/// would saturate the leader's network.
+static MAX_ADMITTED_BYTES: LazyLock<usize> = LazyLock::new(|| (1 << 20) * get_core_count());
 /// Up to this many nodes get their parts directly.
 const MAX_DIRECT_NODE_COUNT: usize = 16;
 /// So does a part of this size, whose bytes cost more than a call.
@@ -108,8 +112,8 @@ impl GlobalIndexService {
 
     /// Returns the bytes that the admitted appends of one container may have. The feed learns of them only later.
     pub fn find_admission_limit(&self, table: TableId) -> Option<u64> {
-        self.has_indexes(table)
-            .then_some((self.new_row_bytes / ADMISSION_DIVISOR / SPLIT_GROWTH_FACTOR) as u64)
+        let memory_bytes = self.new_row_bytes / ADMISSION_DIVISOR / SPLIT_GROWTH_FACTOR;
+        self.has_indexes(table).then_some(memory_bytes.min(*MAX_ADMITTED_BYTES) as u64)
     }
 
     /// `block` has been validated as the rows at `row_positions` of an append.
@@ -180,9 +184,14 @@ impl GlobalIndexService {
             || parts.iter().map(BlockPart::sum_bytes).sum::<usize>() >= node_count * MIN_DIRECT_PART_BYTES;
         let group_size = if is_direct { 1 } else { node_count.isqrt() + 1 };
         let pending_count = (size != BlockSize::Small).then_some(&pending_count);
+        let handle = self.node.get_table(table)?;
         let mut parts = parts.into_iter().peekable();
         while parts.peek().is_some() {
-            links.send_to_group(parts.by_ref().take(group_size), pending_count);
+            links.send_to_group(
+                parts.by_ref().take(group_size),
+                &handle.get_location().replicas,
+                pending_count,
+            );
         }
         Ok(node_count)
     }

@@ -12,6 +12,8 @@ use restow_types::{NodeId, TableId};
 const BACKPRESSURE_DIVISOR: usize = 4;
 /// Working nodes catch up within this time once appends wait. After it, most are faulty, and appends pass them.
 const MAX_OVERLOAD_DURATION: Duration = Duration::from_secs(5);
+/// An older report is not passed on. A node that has stopped sending would otherwise repeat its last ones for ever.
+const MAX_FORWARDED_REPORT_AGE: Duration = Duration::from_secs(1);
 
 pub(super) struct FeedBacklog {
     max_bytes: usize,
@@ -19,8 +21,8 @@ pub(super) struct FeedBacklog {
     byte_counts: HashMap<Option<NodeId>, usize>,
     /// Of the parts.
     total_bytes: usize,
-    /// For each link, the congested nodes that its last response has named, if any.
-    reports: HashMap<NodeId, Vec<NodeId>>,
+    /// For each link, the congested nodes that its last response has named, if any, and the time of that response.
+    reports: HashMap<NodeId, (Vec<NodeId>, Instant)>,
 }
 
 impl FeedBacklog {
@@ -46,10 +48,10 @@ impl FeedBacklog {
         self.total_bytes -= destination.map_or(0, |_| byte_count);
     }
 
-    pub fn record_report(&mut self, link: NodeId, congested_nodes: Vec<NodeId>) {
+    pub fn record_report(&mut self, link: NodeId, congested_nodes: Vec<NodeId>, now: Instant) {
         match congested_nodes.is_empty() {
             true => self.reports.remove(&link),
-            false => self.reports.insert(link, congested_nodes),
+            false => self.reports.insert(link, (congested_nodes, now)),
         };
     }
 
@@ -57,9 +59,14 @@ impl FeedBacklog {
         self.reports.contains_key(&link)
     }
 
+    pub fn list_reporting_links(&self) -> Vec<NodeId> {
+        self.reports.keys().copied().collect()
+    }
+
     /// Leaves out what those nodes report of others, which could otherwise circulate for ever.
-    pub fn list_congested_links(&self) -> Vec<NodeId> {
-        self.reports.iter().filter(|(link, nodes)| nodes.contains(link)).map(|(link, _)| *link).collect()
+    pub fn list_congested_links(&self, now: Instant) -> Vec<NodeId> {
+        let reports = self.reports.iter().filter(|(_, (_, time))| now < *time + MAX_FORWARDED_REPORT_AGE);
+        reports.filter(|(link, (nodes, _))| nodes.contains(link)).map(|(link, _)| *link).collect()
     }
 
     /// `nodes` have the copies of the table's partitions.
@@ -68,7 +75,7 @@ impl FeedBacklog {
         let get_bytes = |destination| self.byte_counts.get(&destination).copied().unwrap_or(0);
         let is_behind = |node: &&NodeId| {
             get_bytes(Some(**node)) * nodes.len() >= limit_bytes
-                || self.reports.values().any(|congested_nodes| congested_nodes.contains(node))
+                || self.reports.values().any(|(congested_nodes, _)| congested_nodes.contains(node))
         };
         let may_be_behind = !self.reports.is_empty() || self.total_bytes >= limit_bytes / 2;
         get_bytes(None) >= limit_bytes
@@ -117,20 +124,22 @@ mod tests {
 
     #[test]
     fn no_minority_of_stalled_or_congested_nodes_is_an_overload_or_displaces_other_parts() {
+        let now = Instant::now();
         for node_count in [2, 3, 4, 12, 121] {
             let nodes = Vec::from_iter((0..node_count).map(NodeId));
             let (slow_nodes, other_nodes) = nodes.split_at(nodes.len() / 2);
             let mut backlog = FeedBacklog::new(MAX_BYTES);
             while slow_nodes.iter().filter(|node| backlog.add_bytes(Some(**node), 1)).count() > 0 {}
-            backlog.record_report(other_nodes[0], slow_nodes.to_vec());
+            backlog.record_report(other_nodes[0], slow_nodes.to_vec(), now);
             assert!(backlog.total_bytes < MAX_BYTES);
             assert!(!backlog.is_overloaded(&nodes));
             assert!((0..4).all(|_| backlog.add_bytes(Some(other_nodes[0]), 1)));
 
-            backlog.record_report(other_nodes[0], vec![other_nodes[0]]);
+            backlog.record_report(other_nodes[0], vec![other_nodes[0]], now);
             assert!(backlog.is_overloaded(&nodes));
-            assert_eq!(backlog.list_congested_links(), [other_nodes[0]]);
-            backlog.record_report(other_nodes[0], Vec::new());
+            assert_eq!(backlog.list_congested_links(now), [other_nodes[0]]);
+            assert_eq!(backlog.list_congested_links(now + MAX_FORWARDED_REPORT_AGE), []);
+            backlog.record_report(other_nodes[0], Vec::new(), now);
             assert!(!backlog.is_overloaded(&nodes));
         }
     }

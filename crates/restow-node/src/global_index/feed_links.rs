@@ -1,8 +1,11 @@
 //! The queues of the row feed. Each node to which this one sends parts has a link.
 //!
 //! A link has one call in flight, which carries all that has queued meanwhile. It repeats no call, and drops the parts
-//! for an unresponsive node. Once a call is late, another node forwards the parts of its group. A congested node takes its parts as fast as ever, since queries may already wait for
-//! them, and reports its congestion to `feed_backlog`.
+//! for an unresponsive node. Once a call is late, another node forwards the parts of its group. A congested node takes
+//! its parts as fast as ever, since queries may already wait for them, and reports its congestion to `feed_backlog`.
+//!
+//! Links poll for the end of a congestion only while appends wait for it. Every node leads some container in time, so
+//! all of them would otherwise poll for as long as one node is slow.
 
 use std::collections::{HashMap, VecDeque};
 use std::pin::pin;
@@ -26,8 +29,10 @@ const MAX_CALL_BYTES: usize = 4 << 20;
 /// A link's small calls are this far apart, so their rate does not grow with that of the appends.
 const CALL_INTERVAL: Duration = Duration::from_millis(8);
 const MAX_SMALL_CALL_BYTES: usize = 64 << 10;
-/// A congested node is asked this often whether it still is.
+/// While appends wait, a congested node is asked this often whether it still is.
 const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A forwarder polls for this long after a call of a sender whose appends wait.
+const FORWARDED_POLL_PERIOD: Duration = Duration::from_millis(200);
 /// A group has one forwarder for this many of its nodes. More would batch less, and fewer would each make more calls.
 const NODES_PER_FORWARDER: usize = 6;
 
@@ -44,6 +49,9 @@ pub(super) struct FeedLinks {
     pub backlog: watch::Sender<FeedBacklog>,
     overloads: Mutex<Overloads>,
     pacer: Mutex<FeedPacer>,
+    /// Each append that waits for capacity holds a clone.
+    waiting_appends: Arc<()>,
+    forwarded_poll_deadline: Mutex<Instant>,
     /// Its holder is the next large block to be admitted.
     block_queue: tokio::sync::Mutex<()>,
 }
@@ -59,6 +67,8 @@ struct QueuedPart {
     charge: Charge,
     /// Set once the part has a second forwarder. If that stalls too, the cause is probably this node.
     is_rerouted: bool,
+    /// Whether its destination forwards only if no other node of its group can.
+    is_for_log_replica: bool,
 }
 
 /// Counts bytes in the backlog until it is dropped.
@@ -87,15 +97,19 @@ impl FeedLinks {
             backlog,
             overloads: Mutex::default(),
             pacer: Mutex::new(FeedPacer::new(get_core_count())),
+            waiting_appends: Arc::default(),
+            forwarded_poll_deadline: Mutex::new(Instant::now()),
             block_queue: Default::default(),
         })
     }
 
     /// `nodes` have the copies of the partitions of `table`.
-    pub async fn wait_for_capacity(&self, table: TableId, nodes: &[NodeId]) {
+    pub async fn wait_for_capacity(self: &Arc<Self>, table: TableId, nodes: &[NodeId]) {
         if self.backlog.borrow().is_overloaded(nodes) {
             let deadline = self.overloads.lock().record_overload(table, Instant::now());
             let _timer = start_feed_timer("backpressure");
+            let _waiting_append = self.waiting_appends.clone();
+            self.start_polls();
             let mut backlog = self.backlog.subscribe();
             let capacity = backlog.wait_for(|backlog| !backlog.is_overloaded(nodes));
             if tokio::time::timeout_at(deadline.into(), capacity).await.is_err() {
@@ -105,9 +119,39 @@ impl FeedLinks {
         self.overloads.lock().record_capacity(table);
     }
 
+    /// Keeps the reports current that this node passes on to a sender whose appends wait.
+    pub fn poll_for_sender(self: &Arc<Self>) {
+        *self.forwarded_poll_deadline.lock() = Instant::now() + FORWARDED_POLL_PERIOD;
+        self.start_polls();
+    }
+
+    fn start_polls(self: &Arc<Self>) {
+        let nodes = self.backlog.borrow().list_reporting_links();
+        let mut links = self.links.lock();
+        for node in nodes {
+            self.open_link(&mut links, node);
+        }
+    }
+
+    fn has_waiting_appends(&self) -> bool {
+        Arc::strong_count(&self.waiting_appends) > 1
+    }
+
+    fn needs_poll(&self, node: NodeId) -> bool {
+        (self.has_waiting_appends() || Instant::now() < *self.forwarded_poll_deadline.lock())
+            && self.backlog.borrow().has_report(node)
+    }
+
+    fn open_link<'a>(self: &Arc<Self>, links: &'a mut HashMap<NodeId, Link>, node: NodeId) -> &'a mut Link {
+        links.entry(node).or_insert_with(|| {
+            tokio::spawn(self.clone().run_link(node));
+            Link::default()
+        })
+    }
+
     /// The caller charges its block before it drops the guard, so that the same capacity admits no second one.
     pub async fn wait_for_block_turn(
-        &self,
+        self: &Arc<Self>,
         table: TableId,
         nodes: &[NodeId],
     ) -> tokio::sync::MutexGuard<'_, ()> {
@@ -127,17 +171,20 @@ impl FeedLinks {
         })
     }
 
-    /// Sends `parts` to one of their destinations, which forwards the others.
+    /// Sends `parts` to one of their destinations, which forwards the others. That is none of `log_replicas` if possible,
+    /// since every append and every query waits for those.
     pub fn send_to_group(
         self: &Arc<Self>,
         parts: impl IntoIterator<Item = BlockPart>,
+        log_replicas: &[NodeId],
         pending_count: Option<&PendingPartCount>,
     ) {
         let queue_part = |part: BlockPart| {
             let mut charge = self.charge_bytes(Some(part.destination), part.sum_bytes())?;
             pending_count.iter().for_each(|it| it.send_modify(|count| *count += 1));
             charge.pending_count = pending_count.cloned();
-            Some(QueuedPart { part, charge, is_rerouted: false })
+            let is_for_log_replica = log_replicas.contains(&part.destination);
+            Some(QueuedPart { part, charge, is_rerouted: false, is_for_log_replica })
         };
         let parts = parts.into_iter().filter(|part| !self.pool.is_suspected(part.destination));
         self.queue_parts(parts.filter_map(queue_part).collect());
@@ -148,20 +195,16 @@ impl FeedLinks {
     fn queue_parts(self: &Arc<Self>, parts: Vec<QueuedPart>) {
         let mut links = self.links.lock();
         let is_stalled = |node: &NodeId| links.get(node).is_some_and(|link| link.is_stalled);
-        let mut nodes =
-            Vec::from_iter(parts.iter().map(|it| it.part.destination).filter(|it| *it != self.own_id));
+        let remote_parts = parts.iter().filter(|it| it.part.destination != self.own_id);
+        let mut nodes = Vec::from_iter(remote_parts.map(|it| (it.is_for_log_replica, it.part.destination)));
         nodes.sort_unstable();
         nodes.dedup();
         let forwarder_count = nodes.len().div_ceil(NODES_PER_FORWARDER).max(1);
         let position = self.own_id.0 as usize % forwarder_count;
-        let first_hop = nodes[position..].iter().min_by_key(|node| is_stalled(node)).copied();
+        let first_hop = nodes[position..].iter().map(|(_, node)| *node).min_by_key(is_stalled);
         for queued in parts {
             let node = first_hop.filter(|_| queued.part.destination != self.own_id).unwrap_or(self.own_id);
-            let link = links.entry(node).or_insert_with(|| {
-                tokio::spawn(self.clone().run_link(node));
-                Link::default()
-            });
-            link.queue.push_back(queued);
+            self.open_link(&mut links, node).queue.push_back(queued);
         }
     }
 
@@ -180,8 +223,9 @@ impl FeedLinks {
                 )
                 .inc_by(if node == self.own_id { 0 } else { byte_count as u64 });
                 let congested_nodes = self.push_parts(node, parts).await.unwrap_or_default();
-                self.backlog.send_modify(|backlog| backlog.record_report(node, congested_nodes));
-                poll_time = Instant::now() + CONGESTION_POLL_INTERVAL;
+                let end_time = Instant::now();
+                self.backlog.send_modify(|backlog| backlog.record_report(node, congested_nodes, end_time));
+                poll_time = end_time + CONGESTION_POLL_INTERVAL;
             }
             if byte_count <= MAX_SMALL_CALL_BYTES {
                 tokio::time::sleep_until((start_time + CALL_INTERVAL).into()).await;
@@ -207,7 +251,7 @@ impl FeedLinks {
     fn take_parts(&self, node: NodeId) -> Option<Vec<QueuedPart>> {
         let mut links = self.links.lock();
         let link = links.get_mut(&node)?;
-        if link.queue.is_empty() && !self.backlog.borrow().has_report(node) {
+        if link.queue.is_empty() && !self.needs_poll(node) {
             links.remove(&node);
             return None;
         }
@@ -224,8 +268,11 @@ impl FeedLinks {
     /// Returns the congested nodes that `node` knows of.
     async fn push_parts(self: &Arc<Self>, node: NodeId, mut parts: Vec<QueuedPart>) -> Option<Vec<NodeId>> {
         let _timer = start_feed_timer(if self.is_bulk { "bulk push" } else { "push" });
-        let request =
-            PushRows { parts: parts.iter().map(|it| it.part.clone()).collect(), is_bulk: self.is_bulk };
+        let request = PushRows {
+            parts: parts.iter().map(|it| it.part.clone()).collect(),
+            is_bulk: self.is_bulk,
+            has_waiting_appends: self.has_waiting_appends(),
+        };
         let mut call = pin!(async {
             if self.pool.is_suspected(node) {
                 return None;

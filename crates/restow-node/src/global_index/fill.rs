@@ -75,6 +75,8 @@ impl IndexFollower {
                 }
                 let missing = row_ids.to_difference(contents.get_coverage());
                 let unclaimed = missing.to_difference(&claimed);
+                let unclaimed =
+                    if copy.is_built() { self.select_overdue_rows(&unclaimed) } else { unclaimed };
                 // Under steady appends some parts are always queued, and queries can wait for those.
                 let is_filling = copy.running_fill_count.load(Ordering::Relaxed) > 0;
                 if !is_filling && unclaimed.is_empty() && !copy.is_built() {

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -14,7 +15,7 @@ use restow_protocol::messages::index_feed::ExtractionTarget;
 use restow_protocol::messages::placement::GetPlacement;
 use restow_protocol::{Backoff, TableHandle};
 use restow_state::table::{Ancestor, TableOutline, TableSnapshot};
-use restow_types::{Error, GlobalIndex, GlobalIndexId, GroupId, PartitionId, Result, TableId};
+use restow_types::{Error, GlobalIndex, GlobalIndexId, GroupId, PartitionId, Result, RowIdSet, TableId};
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
@@ -30,6 +31,10 @@ const FED_READ_INTERVAL: Duration = Duration::from_millis(100);
 const PUSH_GRACE_PERIOD: Duration = Duration::from_millis(25);
 /// Or this long for each node with a copy. In a larger cluster parts take longer, and all its nodes would fetch at once.
 const PUSH_GRACE_PERIOD_PER_NODE: Duration = Duration::from_micros(300);
+/// Or as long as a fetch has lately taken, up to this. A slow fetch would gain little, and slow the replicas further.
+const MAX_PUSH_GRACE_PERIOD: Duration = Duration::from_millis(500);
+/// The duration of an older fetch no longer counts.
+const FETCH_DURATION_LIFETIME: Duration = Duration::from_secs(2);
 /// Longer than the pause between idle reads, so that it lasts from one to the next.
 const RECORD_SUSPENSION: Duration = Duration::from_secs(12);
 /// Queries stop waiting once no version read has succeeded for this long.
@@ -59,6 +64,10 @@ pub struct IndexFollower {
     pub(super) is_stopped: Mutex<bool>,
     state: Mutex<Option<Arc<FollowerState>>>,
     pub(super) part_queue: Mutex<PartQueue>,
+    /// The published rows that were not pushed, or whose grace period has ended.
+    overdue_row_ids: Mutex<RowIdSet>,
+    /// The start and the end of the latest fetch of new rows.
+    pub(super) latest_fetch: Mutex<Option<Range<Instant>>>,
     /// Signalled when the state changes, and when rows are added.
     pub(super) coverage_changes: watch::Sender<()>,
     pub(super) read_wakeup: Notify,
@@ -83,6 +92,8 @@ impl IndexFollower {
             is_stopped: Mutex::default(),
             state: Mutex::default(),
             part_queue: Mutex::default(),
+            overdue_row_ids: Mutex::default(),
+            latest_fetch: Mutex::default(),
             coverage_changes: watch::Sender::new(()),
             read_wakeup: Notify::new(),
             part_wakeup: Notify::new(),
@@ -228,11 +239,33 @@ impl IndexFollower {
         loop {
             self.lag_wakeup.notified().await;
             let Some(state) = self.get_state() else { continue };
-            sleep(PUSH_GRACE_PERIOD.max(PUSH_GRACE_PERIOD_PER_NODE * state.node_count as u32)).await;
+            sleep(self.choose_grace_period(state.node_count)).await;
+            self.mark_rows_overdue(&state);
             if state.lacks_unclaimed_rows() {
                 self.fill_wakeup.notify_one();
             }
         }
+    }
+
+    fn choose_grace_period(&self, node_count: usize) -> Duration {
+        let fetch = self.latest_fetch.lock().clone().filter(|it| it.end.elapsed() < FETCH_DURATION_LIFETIME);
+        let fetch_duration = fetch.map_or(Duration::ZERO, |it| MAX_PUSH_GRACE_PERIOD.min(it.end - it.start));
+        PUSH_GRACE_PERIOD.max(PUSH_GRACE_PERIOD_PER_NODE * node_count as u32).max(fetch_duration)
+    }
+
+    fn mark_rows_overdue(&self, state: &FollowerState) {
+        let mut overdue = self.overdue_row_ids.lock();
+        *overdue = overdue.to_union(&state.outline.summary.row_ids);
+    }
+
+    /// Leaves out the `missing` rows that are probably on their way. Under steady appends some always are, and the end of
+    /// each fill would start the next.
+    pub(super) fn select_overdue_rows(&self, missing: &RowIdSet) -> RowIdSet {
+        let overdue = missing.to_intersection(&self.overdue_row_ids.lock());
+        if overdue != *missing {
+            self.lag_wakeup.notify_one();
+        }
+        overdue
     }
 
     /// Makes the latest snapshot that this node has read the state, after adding the pushed rows that it publishes.
@@ -260,6 +293,7 @@ impl IndexFollower {
             self.merge_wakeup.notify_one();
         }
         if !(has_only_new_rows && are_rows_pushed) {
+            self.mark_rows_overdue(&state);
             self.fill_wakeup.notify_one();
         }
         self.suspend_workload_record(&state);
@@ -325,6 +359,7 @@ impl IndexFollower {
                     let path = get_partition_directory(&directory, partition.id);
                     let store =
                         PartitionStore::new(layout.clone(), partition.cell.clone(), fingerprint, path);
+                    store.set_buffer_phase(partition.id);
                     PartitionCopy::new(partition.id, index.id, store)
                 };
                 let copy = existing.unwrap_or_else(create_copy);

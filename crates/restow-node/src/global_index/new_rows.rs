@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
@@ -74,7 +74,10 @@ impl IndexFollower {
             })
         };
         let fetches = try_join_all(sources.iter().map(fetch_source));
-        tokio::time::timeout(NEW_ROWS_TIMEOUT, fetches).await.map_err(Error::unavailable)?
+        let start_time = Instant::now();
+        let result = tokio::time::timeout(NEW_ROWS_TIMEOUT, fetches).await;
+        *self.latest_fetch.lock() = Some(start_time..Instant::now());
+        result.map_err(Error::unavailable)?
     }
 }
 

@@ -209,15 +209,18 @@ pub(super) type PartQueue = VecDeque<(Instant, PublishedPart)>;
 impl GlobalIndexService {
     pub(super) async fn receive_rows(
         self: Arc<Self>,
-        PushRows { parts, is_bulk }: PushRows,
+        PushRows { parts, is_bulk, has_waiting_appends }: PushRows,
     ) -> Result<Vec<NodeId>> {
+        if has_waiting_appends {
+            self.links.poll_for_sender();
+        }
         let (own_parts, other_parts): (Vec<_>, Vec<_>) =
             parts.into_iter().partition(|part| part.destination == self.node.id);
-        other_parts.into_iter().for_each(|part| self.links.send_to_group([part], None));
+        other_parts.into_iter().for_each(|part| self.links.send_to_group([part], &[], None));
         let bulk_parts = Vec::from_iter(own_parts.iter().filter(|it| is_bulk && fills_segments(it)).cloned());
         own_parts.into_iter().for_each(|part| self.get_follower(part.table).stage_part(part, is_bulk));
         try_join_all(bulk_parts.into_iter().map(|part| self.prepare_part(part))).await?;
-        let mut congested_nodes = self.links.backlog.borrow().list_congested_links();
+        let mut congested_nodes = self.links.backlog.borrow().list_congested_links(Instant::now());
         congested_nodes.retain(|node| *node != self.node.id);
         // One slow primary must not make the nodes of all its secondaries look congested.
         let unflushed_bytes =

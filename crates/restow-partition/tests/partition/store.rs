@@ -344,6 +344,30 @@ fn steady_appends_are_encoded_twice_and_written_once() {
 }
 
 #[test]
+fn partitions_that_fill_at_the_same_rate_flush_and_spill_at_different_times() {
+    const SPILL_BYTES: u64 = 12 << 20;
+    let find_first_jobs = |partition| {
+        let directory = tempfile::tempdir().unwrap();
+        let store = create_store(directory.path(), true);
+        store.set_buffer_budget(64 << 20);
+        store.set_buffer_phase(restow_types::PartitionId(partition));
+        let mut first_flush = None;
+        let first_spill = (0..120_000).step_by(600).find(|&start| {
+            append_range(&store, start..start + 600);
+            if store.is_flush_due() {
+                first_flush.get_or_insert(start);
+                store.flush_new_rows(4 * SPILL_BYTES).unwrap();
+            }
+            store.choose_spill(SPILL_BYTES).is_some()
+        });
+        (first_flush.unwrap(), first_spill.unwrap())
+    };
+    // Their phases are 0 and 0.83.
+    let [early, late] = [0, 2].map(find_first_jobs);
+    assert!(2 * early.0 < late.0 && 3 * early.1 < 2 * late.1, "{early:?}, {late:?}");
+}
+
+#[test]
 fn an_adoption_replaces_parts_of_segments_and_of_the_tail_and_keeps_the_coverage() {
     let directory = tempfile::tempdir().unwrap();
     let store = create_store(directory.path(), false);

@@ -1,6 +1,7 @@
 //! The rows of an append are pushed to the copies before its commit, and count only once they are published.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use restow_client::Upload;
 use restow_format::{BlockStreamWriter, StoredColumn, StreamOptions};
@@ -314,7 +315,7 @@ async fn appends_wait_for_no_congested_minority_but_for_a_congested_majority() {
     };
     let is_congested = async |index: usize| {
         let node = NodeId(index as u32 + 1);
-        let request = PushRows { parts: Vec::new(), is_bulk: false };
+        let request = PushRows { parts: Vec::new(), is_bulk: false, has_waiting_appends: false };
         pool.call(node, &request).await.is_ok_and(|nodes| nodes.contains(&node))
     };
     let hang_writes =
@@ -330,6 +331,12 @@ async fn appends_wait_for_no_congested_minority_but_for_a_congested_majority() {
     .await;
     fixture.append_ids(0..1).await;
     assert_eq!(count_waits().await, 0.0);
+    wait_until("no node polls the congested ones, since no append waits", async || {
+        let push_count = fixture.sum_requests("index.push_rows").await;
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        fixture.sum_requests("index.push_rows").await == push_count
+    })
+    .await;
 
     hang_writes(2);
     wait_until("an append waits for three, and succeeds", async || {
