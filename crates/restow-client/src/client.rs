@@ -75,6 +75,7 @@ pub(crate) struct SharedState {
     pub backlogs: crate::upload::Backlogs,
     pub append_views: crate::append::AppendViews,
     pub seal_polls: crate::upload::SharedPolls<restow_types::ContainerKey>,
+    pub seal_check_pacer: crate::upload::SealCheckPacer,
     /// By the container, the leader that may have been replaced, and its term.
     pub leader_polls: crate::upload::SharedPolls<(restow_types::ContainerKey, restow_types::NodeId, u64)>,
     pub organizer: Option<BackgroundOrganizer>,
@@ -138,6 +139,7 @@ impl Client {
             backlogs: Default::default(),
             append_views: Default::default(),
             seal_polls: Default::default(),
+            seal_check_pacer: Default::default(),
             leader_polls: Default::default(),
             organizer,
             use_filter_cache,

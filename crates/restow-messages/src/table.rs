@@ -365,8 +365,8 @@ pub struct FindAppends {
     pub ids: Vec<CommitId>,
     /// Asks for the published end of this source too.
     pub source: Option<String>,
-    /// The `table_version` of an earlier response. If the leader's state is at least that new, has the same name and none
-    /// of the ids, it answers without a read barrier.
+    /// The `table_version` of an earlier response. Any replica whose state is at least that new, and has the same name and
+    /// none of the ids, answers without a read barrier.
     pub min_version: Option<(Lineage, TableVersion)>,
 }
 

@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 use crate::{Client, TableSnapshot};
 
 /// Further appends of one client to one table share the next reads.
-const MAX_CONCURRENT_READ_COUNT: usize = 4;
+const MAX_CONCURRENT_READ_COUNT: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct AppendViews(Mutex<HashMap<TableId, Arc<ViewReader>>>);

@@ -1,5 +1,7 @@
 //! Encodes an append while the table's append view is read, since that read almost always confirms the cached definition.
 
+use std::time::Instant;
+
 use arrow::array::RecordBatch;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
@@ -27,6 +29,8 @@ impl Client {
             let view = self.get_append_view(table, commit).await?;
             return self.upload_rows(table, &view, batches, commit, CommitTime::Immediate).await;
         };
+        // The retries of a rejected append must not reach the table log.
+        self.shared.backlogs.add_append(cached.id, Instant::now())?;
         let mut batches = batches.fuse();
         let confirmed = SetOnce::new();
         // The items read so far, and their size.

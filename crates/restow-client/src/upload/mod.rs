@@ -34,6 +34,7 @@ use restow_types::{
 
 use self::attempt::{Attempt, wait_for_other_leader};
 pub(crate) use self::backlog::{BacklogEntry, Backlogs};
+pub(crate) use self::seal_watch::SealCheckPacer;
 use self::seal_watch::SealWatch;
 pub(crate) use self::shared_polls::SharedPolls;
 use self::spool::{Spool, SpooledBytes};

@@ -45,6 +45,8 @@ pub(super) struct AppendAdmission {
     /// Its holder is the next to open an upload.
     queue: tokio::sync::Mutex<()>,
     pub queued_count: AtomicU32,
+    /// The open uploads that wait only for the table log.
+    pub log_wait_count: AtomicU32,
     has_commit: Notify,
     /// Stands in for the size of an append that states none.
     latest_size: Mutex<Option<AppendSize>>,
@@ -54,10 +56,17 @@ pub(super) struct AppendAdmission {
     pub has_append: Notify,
 }
 
-/// Counts an append as queued until it is dropped.
-struct QueueGuard<'a>(&'a AtomicU32);
+/// Counts an append until it is dropped.
+pub(super) struct CountGuard<'a>(&'a AtomicU32);
 
-impl Drop for QueueGuard<'_> {
+impl<'a> CountGuard<'a> {
+    pub fn new(count: &'a AtomicU32) -> Self {
+        count.fetch_add(1, Ordering::Relaxed);
+        Self(count)
+    }
+}
+
+impl Drop for CountGuard<'_> {
     fn drop(&mut self) {
         self.0.fetch_sub(1, Ordering::Relaxed);
     }
@@ -114,8 +123,7 @@ impl Leadership {
         let admission = &self.admission;
         admission.record_block(append, 0);
         let wait_for_capacity = async {
-            admission.queued_count.fetch_add(1, Ordering::Relaxed);
-            let _queue_guard = QueueGuard(&admission.queued_count);
+            let _queue_guard = CountGuard::new(&admission.queued_count);
             let guard = admission.queue.lock().await;
             let window_bytes =
                 self.replica.find_index_admission_limit().unwrap_or(u64::MAX).min(*WINDOW_BYTES);

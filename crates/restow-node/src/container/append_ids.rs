@@ -107,8 +107,8 @@ impl Leadership {
         self.check_id_since(id, source, None).await
     }
 
-    /// Like [`Self::check_append_id`], but the table log may answer from any state since this term's last check, unless a
-    /// fence has followed that. Finding no id there equals a check that was made at that time, and has been delayed.
+    /// Like [`Self::check_append_id`], but any replica of the table log may answer from any state since this term's last
+    /// check, unless a fence has followed that. Finding no id there equals a check that was made at that time, and has been delayed.
     pub async fn check_staged_id(&self, id: CommitId, source: Option<&SourceRange>) -> Result<IdCheck> {
         // An end that is out of date could cause a conflict.
         let last_check = self.last_id_check.lock().filter(|_| source.is_none());
@@ -139,13 +139,19 @@ impl Leadership {
         let key = self.replica.key;
         let table = node.get_table(key.table)?;
         let source = source.map(|range| range.source.clone());
+        let shared = &self.replica.shared;
         let request = FindAppends { table: key.table, container: key.container, ids, source, min_version };
-        let response = self
-            .replica
-            .shared
-            .id_lookups
-            .call_leader(&table, Arc::new(request), get_call_deadline())
-            .await?;
+        if min_version.is_some()
+            && let Some(Some(FindAppendsResponse::Checked(found))) = shared
+                .replica_id_lookups
+                .call_in_batch(&table, Arc::new(request.clone()), get_call_deadline())
+                .await
+        {
+            return Ok(found);
+        }
+        // A follower that answered would be taken for the leader.
+        let request = Arc::new(FindAppends { min_version: None, ..request });
+        let response = shared.id_lookups.call_leader(&table, request, get_call_deadline()).await?;
         match response.ok_or_else(|| table.create_dropped_error())? {
             FindAppendsResponse::Checked(found) => Ok(found),
             FindAppendsResponse::Dropped => Err(create_uncommitted_error(&table)),

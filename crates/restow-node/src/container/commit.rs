@@ -110,6 +110,9 @@ impl Leadership {
             UploadPurpose::Append { .. } => {
                 let earlier_check =
                     blocks.first().and_then(|(_, block)| block.appended_rows.as_ref()?.id_check);
+                // A follower that answered it may have lacked a rename that the client knows of.
+                let earlier_check =
+                    earlier_check.filter(|check| name_version.is_none_or(|it| it <= check.name_version));
                 let (row_digest, added_blocks, deletion_blocks) = describe_append(blocks)?;
                 change = change_commit.map(|it| Change { deletion_blocks, row_count: it.row_count });
                 // The retry of a change has other offsets, and may delete other rows.

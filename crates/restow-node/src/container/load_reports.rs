@@ -36,7 +36,10 @@ impl Leadership {
         }
     }
 
+    /// Leaves out the time that uploads wait for the table log, and a queue that is mostly due to that. More streams
+    /// would only give a slow log more calls.
     async fn measure_load(&self) -> StreamLoad {
+        let mut log_time = Duration::ZERO;
         let start = Instant::now();
         let mut sample_time = start;
         while sample_time < start + REPORT_INTERVAL {
@@ -44,10 +47,13 @@ impl Leadership {
             let elapsed = std::mem::replace(&mut sample_time, Instant::now()).elapsed();
             let upload_count =
                 self.uploads.lock().iter_appends(sample_time).filter(|it| !it.is_stalled).count();
+            let log_wait_count = self.admission.log_wait_count.load(Ordering::Relaxed);
+            log_time += elapsed * log_wait_count;
             let mut load = self.admission.load.lock();
-            load.upload_time += elapsed * upload_count as u32;
+            load.upload_time += elapsed * (upload_count as u32).saturating_sub(log_wait_count);
             load.queue_time += elapsed * self.admission.queued_count.load(Ordering::Relaxed);
         }
-        std::mem::take(&mut self.admission.load.lock())
+        let load = std::mem::take(&mut *self.admission.load.lock());
+        if log_time > load.upload_time { StreamLoad { queue_time: Duration::ZERO, ..load } } else { load }
     }
 }

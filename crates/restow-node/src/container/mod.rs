@@ -68,7 +68,7 @@ use self::workers::Workers;
 pub(crate) use self::workers::run_blocking;
 use crate::Node;
 use crate::repair::RepairThrottle;
-use crate::table_log::batches::CallBatcher;
+use crate::table_log::batches::{BatchDestination, CallBatcher};
 
 pub struct ContainerService {
     shared: Arc<SharedResources>,
@@ -87,6 +87,8 @@ struct SharedResources {
     repair_throttle: RepairThrottle,
     publications: Arc<CallBatcher<Publish>>,
     id_lookups: Arc<CallBatcher<FindAppends>>,
+    /// For the lookups that have a `min_version`.
+    replica_id_lookups: Arc<CallBatcher<FindAppends>>,
 }
 
 impl ContainerService {
@@ -95,10 +97,11 @@ impl ContainerService {
             repair_throttle: RepairThrottle::new(node.config.repair_megabytes_per_second),
             upload_quotas: UploadQuotas::new(&node.config.settings),
             workers: Workers::new(node.memory_limit, node.pool.get_load_config()),
+            replica_id_lookups: CallBatcher::new(BatchDestination::AnyReplica(node.clone())),
             node,
             push_budgets: PushBudgets::default(),
-            publications: Arc::default(),
-            id_lookups: Arc::default(),
+            publications: CallBatcher::new(BatchDestination::Leader),
+            id_lookups: CallBatcher::new(BatchDestination::Leader),
         };
         let service = Arc::new(Self {
             shared: Arc::new(shared),

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use restow_protocol::TableHandle;
 use restow_protocol::messages::container::PublishedCommit;
@@ -14,11 +14,13 @@ use restow_types::{
     WitnessRecord,
 };
 
-use super::ContainerReplica;
 use super::leadership::{Leadership, get_call_deadline};
+use super::{ContainerReplica, ContainerService};
 
 /// One to learn the published version, one to publish, and one in case a delayed request has published in between.
 const MAX_PUBLICATION_ATTEMPTS: usize = 3;
+/// After this long, a client checks the seal with the table log itself.
+const SEAL_PUBLICATION_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A version that the table log has published, and that the leader's state descends from.
 type Base = (ContainerVersion, ContentHash);
@@ -42,6 +44,16 @@ pub(super) fn create_uncommitted_error(table: &TableHandle) -> Error {
 impl ContainerReplica {
     pub fn get_applied_publication(&self) -> Publication {
         self.storage.state.read().get_publication()
+    }
+}
+
+impl ContainerService {
+    /// Precedes the response that `key` is sealed. The client would otherwise poll the table log for the successor.
+    pub(super) async fn wait_for_published_seal(&self, key: ContainerKey) {
+        let Ok(leadership) = self.get_leadership(key).await else { return };
+        let version = leadership.replica.storage.state.read().get_version();
+        let publication = tokio::spawn(async move { leadership.publish_version(version).await });
+        _ = tokio::time::timeout(SEAL_PUBLICATION_TIMEOUT, publication).await;
     }
 }
 

@@ -16,11 +16,11 @@ use tokio::time::timeout;
 
 use super::ContainerService;
 use super::commit::{UploadGuard, commit_and_publish};
-use super::staging::{handle_open_upload, handle_write_block};
+use super::staging::{admit_upload, handle_write_block};
 
 /// Longer than the commit of an append that fills the container. The call holds its block in memory and cannot be
 /// cancelled, so a longer wait belongs in `OpenUpload`.
-const MAX_WAIT: Duration = Duration::from_millis(100);
+const MAX_WAIT: Duration = Duration::from_millis(300);
 
 pub(super) async fn handle_commit_append(
     service: Arc<ContainerService>,
@@ -38,6 +38,7 @@ pub(super) async fn handle_commit_append(
             }
         }
     };
+    let key = upload.key;
     let commit = commit_and_publish(
         &service,
         caller,
@@ -48,6 +49,9 @@ pub(super) async fn handle_commit_append(
         &mut timer,
     )
     .await?;
+    if commit.is_none() {
+        service.wait_for_published_seal(key).await;
+    }
     let stages = timer.trace.stages;
     let response = commit
         .map_or(CommitAppendResponse::Sealed, |commit| CommitAppendResponse::Committed { commit, stages });
@@ -72,14 +76,12 @@ async fn stage_single_block(
     let leadership = service.get_leadership(key).await?;
     // A repeated request gets an upload of its own, and the commit id tells that it is one.
     let request = OpenUpload { request_id: rand::random(), ..opening };
-    let open_upload = handle_open_upload(service.clone(), Authenticated { caller: caller.clone(), request });
+    let open_upload = admit_upload(service, Authenticated { caller: caller.clone(), request });
     let upload = match timeout(MAX_WAIT, open_upload).await.ok().transpose()? {
         Some(OpenUploadResponse::Opened(upload)) => upload,
         Some(OpenUploadResponse::Sealed) => {
-            // The client's next version read then has the successor.
-            let version = leadership.replica.storage.state.read().get_version();
-            let publication = tokio::spawn(async move { leadership.publish_version(version).await });
-            _ = timeout(MAX_WAIT, publication).await;
+            drop(block);
+            service.wait_for_published_seal(key).await;
             return Ok(Err(CommitAppendResponse::Sealed));
         }
         _ => return Ok(Err(CommitAppendResponse::NotAdmitted)),

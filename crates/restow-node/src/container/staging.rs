@@ -16,7 +16,7 @@ use restow_state::container::{CommitId, CommitReceipt, SourceRange};
 use restow_types::{Error, ErrorKind, MAX_CONTAINER_ROWS, Result, TableSchema, UploadId};
 
 use super::ContainerService;
-use super::append_admission::RETRY_DELAY;
+use super::append_admission::{CountGuard, RETRY_DELAY};
 use super::leadership::Leadership;
 use super::uploads::{AppendedRows, Author, collect_named_blocks};
 use crate::convert_consensus_error;
@@ -35,6 +35,18 @@ pub(super) enum OpenOutcome {
 
 pub(super) async fn handle_open_upload(
     service: Arc<ContainerService>,
+    input: Authenticated<OpenUpload>,
+) -> Result<OpenUploadResponse, HandlerError> {
+    let key = input.request.key;
+    let response = admit_upload(&service, input).await?;
+    if matches!(response, OpenUploadResponse::Sealed) {
+        service.wait_for_published_seal(key).await;
+    }
+    Ok(response)
+}
+
+pub(super) async fn admit_upload(
+    service: &ContainerService,
     Authenticated { caller, request }: Authenticated<OpenUpload>,
 ) -> Result<OpenUploadResponse, HandlerError> {
     if request.description.len() > MAX_DESCRIPTION_BYTES {
@@ -226,7 +238,7 @@ impl Leadership {
         let stage = async {
             let ((), appended_rows, push_result) = tokio::try_join!(store, validate, push.map(Ok))?;
             match push_result {
-                Ok(()) => Ok(appended_rows),
+                Ok(()) => Ok((appended_rows, CountGuard::new(&self.admission.log_wait_count))),
                 Err(error) => Err(self.replica.request_early_seal(error, class).await),
             }
         };
@@ -235,7 +247,7 @@ impl Leadership {
             Err(Error { kind: ErrorKind::Unavailable, .. }) => Ok(result),
             result => result.map(Ok),
         });
-        let (appended_rows, id_check) = tokio::try_join!(stage, check_id)?;
+        let ((appended_rows, _log_wait_guard), id_check) = tokio::try_join!(stage, check_id)?;
         let id_check = id_check?;
         let appended_rows = appended_rows.map(|rows| AppendedRows { id_check, ..rows });
         self.uploads.lock().mark_block_staged(id, appended_rows, Instant::now())

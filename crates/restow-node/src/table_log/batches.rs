@@ -7,15 +7,21 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use restow_protocol::messages::table::{Batch, BatchableRequest};
-use restow_protocol::{HandlerError, Request, TableHandle};
-use restow_types::{Result, TableId};
+use restow_protocol::{FailoverPolicy, HandlerError, Hedge, Request, TableHandle};
+use restow_types::{GroupId, Result, TableId};
 use tokio::sync::oneshot;
+
+use crate::Node;
+use crate::node::CALL_TIMEOUT;
 
 /// With two, a request rarely waits while the leader is fast.
 const MAX_RUNNING_CALL_COUNT: usize = 2;
 const MAX_BATCH_LENGTH: usize = 32;
-/// After this long, each request of a batch is sent alone, and the next batch starts.
-const BATCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this long, each request of a batch is sent alone, and the next batch starts. That multiplies the calls to a slow
+/// leader, so it leaves only the time to get each request's error.
+const BATCH_TIMEOUT: Duration = CALL_TIMEOUT.saturating_sub(Duration::from_secs(1));
+/// After this long, another follower is asked too.
+const FOLLOWER_HEDGE_DELAY: Duration = Duration::from_millis(20);
 
 type QueuedRequest<R> = (Arc<R>, oneshot::Sender<<R as Request>::Response>);
 
@@ -24,16 +30,24 @@ struct Queue<R: BatchableRequest> {
     running_count: usize,
 }
 
-/// A table has a queue while any of its calls runs.
-pub(crate) struct CallBatcher<R: BatchableRequest>(Mutex<HashMap<TableId, Queue<R>>>);
+/// Which replica of the log gets a batch.
+pub(crate) enum BatchDestination {
+    Leader,
+    /// This node's own, or else a follower. One that cannot answer redirects to the leader.
+    AnyReplica(Arc<Node>),
+}
 
-impl<R: BatchableRequest> Default for CallBatcher<R> {
-    fn default() -> Self {
-        Self(Mutex::default())
-    }
+pub(crate) struct CallBatcher<R: BatchableRequest> {
+    destination: BatchDestination,
+    /// A table has a queue while any of its calls runs.
+    queues: Mutex<HashMap<TableId, Queue<R>>>,
 }
 
 impl<R: BatchableRequest> CallBatcher<R> {
+    pub fn new(destination: BatchDestination) -> Arc<Self> {
+        Arc::new(Self { destination, queues: Mutex::default() })
+    }
+
     /// Like [`TableHandle::call_leader`], except that after any error the request may have had its effect.
     pub async fn call_leader(
         self: &Arc<Self>,
@@ -41,36 +55,67 @@ impl<R: BatchableRequest> CallBatcher<R> {
         request: Arc<R>,
         deadline: Instant,
     ) -> Result<R::Response> {
+        match self.call_in_batch(table, request.clone(), deadline).await {
+            Some(response) => Ok(response),
+            None => table.call_leader(&*request, deadline).await,
+        }
+    }
+
+    /// Returns `None` if the request or its batch has failed or timed out.
+    pub async fn call_in_batch(
+        self: &Arc<Self>,
+        table: &Arc<TableHandle>,
+        request: Arc<R>,
+        deadline: Instant,
+    ) -> Option<R::Response> {
         let (sender, receiver) = oneshot::channel();
         {
-            let mut queues = self.0.lock();
+            let mut queues = self.queues.lock();
             let create_queue = || Queue { requests: VecDeque::new(), running_count: 0 };
             let queue = queues.entry(table.get_location().id).or_insert_with(create_queue);
-            queue.requests.push_back((request.clone(), sender));
+            queue.requests.push_back((request, sender));
             if queue.running_count < MAX_RUNNING_CALL_COUNT {
                 queue.running_count += 1;
                 tokio::spawn(self.clone().send_batches(table.clone()));
             }
         }
-        match tokio::time::timeout_at(deadline.min(Instant::now() + BATCH_TIMEOUT).into(), receiver).await {
-            Ok(Ok(response)) => Ok(response),
-            _ => table.call_leader(&*request, deadline).await,
-        }
+        tokio::time::timeout_at(deadline.min(Instant::now() + BATCH_TIMEOUT).into(), receiver)
+            .await
+            .ok()?
+            .ok()
     }
 
     async fn send_batches(self: Arc<Self>, table: Arc<TableHandle>) {
         while let Some(batch) = self.take_batch(table.get_location().id) {
             let (requests, senders): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-            let responses = table.call_leader(&Batch(requests), Instant::now() + BATCH_TIMEOUT).await;
+            let responses = self.send_batch(&table, &Batch(requests)).await;
             for (sender, response) in senders.into_iter().zip(responses.unwrap_or_default()) {
                 _ = response.map(|response| sender.send(response));
             }
         }
     }
 
+    async fn send_batch(&self, table: &TableHandle, batch: &Batch<R>) -> Option<Vec<Option<R::Response>>> {
+        let BatchDestination::AnyReplica(node) = &self.destination else {
+            return table.call_leader(batch, Instant::now() + BATCH_TIMEOUT).await.ok();
+        };
+        let location = table.get_location();
+        let leader = node.pool.find_likely_leader(GroupId::Table(location.id), None);
+        let followers = Vec::from_iter(location.replicas.iter().copied().filter(|it| Some(*it) != leader));
+        let policy = FailoverPolicy {
+            preferred_node: location.replicas.contains(&node.id).then_some(node.id),
+            hedge: Hedge::WithinBudget(FOLLOWER_HEDGE_DELAY),
+            fails_if_unresponsive: true,
+            ..FailoverPolicy::default()
+        };
+        let call = node.pool.call_any_node(&followers, policy, batch);
+        let ((responses, _), _) = tokio::time::timeout(BATCH_TIMEOUT, call).await.ok()?.ok()?;
+        Some(responses)
+    }
+
     /// Ends one running call if no request waits.
     fn take_batch(&self, table: TableId) -> Option<Vec<QueuedRequest<R>>> {
-        let mut queues = self.0.lock();
+        let mut queues = self.queues.lock();
         let queue = queues.get_mut(&table).expect("a running call keeps its queue");
         let waiting =
             std::iter::from_fn(|| queue.requests.pop_front()).filter(|(_, sender)| !sender.is_closed());

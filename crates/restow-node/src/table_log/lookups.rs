@@ -94,7 +94,7 @@ impl TableLogService {
         self: Arc<Self>,
         request: FindAppends,
     ) -> Result<Option<FindAppendsResponse>, HandlerError> {
-        // A deposed leader could still have an id that a rewind has withdrawn.
+        // A follower or a deposed leader could still have an id that a rewind has withdrawn.
         if request.min_version.is_some()
             && let Ok(Some(FindAppendsResponse::Checked(found))) = self.read_appends(&request).await
             && found.appends.is_empty()
@@ -110,13 +110,12 @@ impl TableLogService {
             Err(_) if self.is_dropped(table) => return Ok(None),
             result => result?,
         };
-        // A deposed leader may lack a rename. The ids of a dropped table still settle an unanswered commit.
+        // A stale replica may lack a rename. The ids of a dropped table still settle an unanswered commit.
         let read_name = |state: &TableState| {
             let TableSnapshot { lineage, version, name_version, .. } = *state.get_snapshot();
             ((lineage, version), name_version, state.is_dropped())
         };
         let is_known_dropped = self.is_dropped(table);
-        replica.log.check_leadership()?;
         let applied @ ((lineage, version), name_version, _) = replica.log.read_applied(read_name);
         let is_recent =
             min_version.is_some_and(|it| it.0 == lineage && (name_version..=version).contains(&it.1));

@@ -1,6 +1,6 @@
 //! The table log's part in a rename, which orders it with the table's appends.
 //!
-//! An append that checks its id after the new name version has committed learns of the rename, unless a deposed leader
+//! An append that checks its id after the new name version has committed learns of the rename, unless a stale replica
 //! answers. Each open container publishes or ends the others, and makes the next check linearizable, before the directory moves the name.
 
 use std::sync::Arc;

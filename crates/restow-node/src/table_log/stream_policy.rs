@@ -11,8 +11,11 @@ use restow_state::table::{ContainerEntry, HashRange, MAX_WRITE_STREAMS};
 
 /// About a third of what the leader of a stream can take, which leaves most of its cores to queries.
 const BYTES_PER_CORE_SECOND: f64 = 4e6;
-/// The leader of a stream also splits its rows for global indexes, which costs more than storing them.
-const INDEXED_BYTES_PER_CORE_SECOND: f64 = 2e6;
+/// The leader of a stream also splits its rows for global indexes, and sends them to every node. This takes about an
+/// eighth of its cores, so that neither its appends nor the queries of its partitions queue.
+const INDEXED_BYTES_PER_CORE_SECOND: f64 = 0.6e6;
+/// Such a table may have this many streams for each append in progress, since they take turns at being idle.
+const INDEXED_STREAMS_PER_APPEND: f64 = 8.0;
 /// An append costs at least as much as this many bytes.
 const APPEND_OVERHEAD_BYTES: u64 = 4096;
 /// With global indexes it costs this many more for each node, which gets a part of it.
@@ -49,11 +52,14 @@ pub(super) fn get_max_stream_count(node_count: usize) -> u32 {
     if node_count <= 3 { 1 } else { (1 << node_count.ilog2()).min(MAX_WRITE_STREAMS) }
 }
 
+/// Returns whether a table whose streams have `loads` places containers in advance.
+pub(super) fn needs_pending_containers(loads: &BTreeMap<HashRange, StreamLoad>, duration: Duration) -> bool {
+    loads.values().map(|load| compute_byte_rate(load, duration)).sum::<f64>()
+        >= MIN_RESERVATION_BYTES_PER_SECOND
+}
+
 /// Returns how many containers the stream of the open container `entry` is expected to fill soon.
 pub(super) fn predict_seal_count(entry: &ContainerEntry, load: &StreamLoad, duration: Duration) -> u32 {
-    if compute_byte_rate(load, duration) < MIN_RESERVATION_BYTES_PER_SECOND {
-        return 0;
-    }
     let extrapolate = |count: u64| (count as f64 * RESERVATION_PERIOD.div_duration_f64(duration)) as u64;
     let row_count = entry.publication.get_next_offset().saturating_add(extrapolate(load.row_count));
     (row_count / entry.definition.row_limit.max(1)).min(extrapolate(load.append_count)) as u32
@@ -101,7 +107,9 @@ impl StreamPolicy {
         }
         let has_queue = 2 * load.queue_time > load.upload_time;
         let queue_demand = if has_queue { append_time.div_duration_f64(load.upload_time) } else { 1.0 };
-        let demand = queue_demand.max(byte_rate / self.get_stream_byte_rate()).min(concurrency);
+        let streams_per_append = if self.fed_node_count > 0 { INDEXED_STREAMS_PER_APPEND } else { 1.0 };
+        let rate_demand = (byte_rate / self.get_stream_byte_rate()).min(streams_per_append * concurrency);
+        let demand = queue_demand.min(concurrency).max(rate_demand);
         let max_part_count = (max_stream_count / range.count_peers()).max(1);
         (demand.ceil() as u32).min(max_part_count).next_power_of_two()
     }
@@ -208,7 +216,26 @@ mod tests {
                 64,
             )
         });
-        assert_eq!(counts, [1, 1, 2, 16]);
+        assert_eq!(counts, [1, 1, 8, 32]);
+    }
+
+    #[test]
+    fn an_indexed_table_spreads_a_few_concurrent_appends_over_more_leaders() {
+        let policy = StreamPolicy { fed_node_count: 120, ..StreamPolicy::new(2) };
+        let choose_count = |megabytes, upload_count| {
+            let load = StreamLoad { append_count: 58, ..create_load(megabytes, upload_count, 0) };
+            policy.choose_part_count(HashRange::ALL, &load, SECOND, 64)
+        };
+        assert_eq!(choose_count(6, 1), 1, "its appends are sequential");
+        assert_eq!(choose_count(6, 2), 8);
+        assert_eq!(choose_count(100, 2), 16);
+    }
+
+    #[test]
+    fn many_slow_streams_together_get_pending_containers() {
+        let load = StreamLoad { byte_count: 200_000, ..StreamLoad::default() };
+        let create_loads = |count| HashRange::ALL.iter_parts(count).map(|range| (range, load)).collect();
+        assert_eq!([4, 8].map(|count| needs_pending_containers(&create_loads(count), SECOND)), [false, true]);
     }
 
     /// Returns the first merges, and the seconds until them.

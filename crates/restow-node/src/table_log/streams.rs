@@ -21,7 +21,9 @@ use restow_types::{ContainerKey, Error, GroupId, Result};
 use tokio::sync::Notify;
 
 use super::segment_tasks::SegmentedLog;
-use super::stream_policy::{StreamPolicy, get_max_stream_count, predict_seal_count};
+use super::stream_policy::{
+    StreamPolicy, get_max_stream_count, needs_pending_containers, predict_seal_count,
+};
 use super::{TableLogService, log_space};
 
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
@@ -187,6 +189,7 @@ impl SegmentedLog {
                 false => 1,
             };
 
+        let reserves_containers = needs_pending_containers(loads, duration);
         let mut plans = Vec::new();
         let mut splits = Vec::new();
         let mut steady_entries = Vec::new();
@@ -194,7 +197,7 @@ impl SegmentedLog {
         for entry in &entries {
             let range = HashRange(entry.stream);
             let load = loads.get(&range).copied().unwrap_or_default();
-            needed_count += predict_seal_count(entry, &load, duration);
+            needed_count += if reserves_containers { predict_seal_count(entry, &load, duration) } else { 0 };
             let part_count = policy.choose_part_count(range, &load, duration, max_stream_count);
             if part_count == 1 {
                 steady_entries.push(entry.clone());

@@ -8,6 +8,7 @@ mod commit_outcomes;
 mod corruption;
 mod drops;
 mod early_seals;
+mod id_checks;
 mod lost_files;
 mod node_health;
 mod replication;

@@ -7,7 +7,7 @@ use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_leader_that_cannot_read_any_copy_of_its_segments_fails_no_append() {
-    // The ids of 4,096 appends go to a segment, which the leader reads for each later append.
+    // The ids of 4,096 appends go to a segment, which the leader reads for each later retry.
     const ROW_COUNT: i64 = 4200;
     let options = ClusterOptions { no_merge: true, enable_disk_faults: true, ..ClusterOptions::default() };
     let fixture = Fixture::start_with(options, TableOptions::default()).await;
@@ -25,6 +25,7 @@ async fn a_leader_that_cannot_read_any_copy_of_its_segments_fails_no_append() {
     wait_until("another node leads the table log", async || {
         append_row(row_count).await;
         row_count += 1;
+        append_row(0).await;
         fixture.cluster.find_leader(group).await.is_some_and(|successor| Some(successor) != leader)
     })
     .await;
