@@ -19,6 +19,8 @@ pub const MIN_COPY_COUNT: usize = 2;
 /// A copy should take at most this share of a node's mean load, unless that is less than this many cores.
 const MAX_COPY_LOAD_SHARE: f64 = 0.3;
 const MIN_COPY_LOAD: f64 = 0.05;
+/// The same in an index's first build, whose copies need only keep their nodes from saturating.
+const MIN_FIRST_BUILD_COPY_LOAD: f64 = 0.1;
 /// A node with more than this many times the mean load gives some of it away.
 const MAX_NODE_LOAD_FACTOR: f64 = 1.15;
 /// A copy with less than this share of that limit is not worth moving.
@@ -36,7 +38,11 @@ const MISSED_REVIEWS_PER_NODE: u32 = 2;
 const MAX_MISSED_REVIEWS: u32 = 20;
 /// It must also have been missing for as long as replacing a node's copies takes, up to this. A restart then costs none.
 const MAX_REPLACEMENT_DELAY: Duration = Duration::from_mins(10);
-/// A new index gets further copies once all but this share of its partitions are built, so a slow node delays only its own.
+/// The only copy with a partition's old rows stays this many times as long, but longer than the others only up to the
+/// maximum. Its successor needs a pass over the containers, on the disks that its queries read meanwhile.
+const COMPLETE_COPY_DELAY_FACTOR: u32 = 10;
+const MAX_COMPLETE_COPY_DELAY: Duration = Duration::from_mins(1);
+/// A new index is activated once all but this share of its partitions are built, so a slow node delays only its own.
 const LATE_PARTITION_DIVISOR: usize = 40;
 /// A partition's load is known this long after its last change.
 const SETTLING_TIME: Duration = Duration::from_secs(8);
@@ -81,6 +87,8 @@ pub struct Balancer {
     pub racks: HashMap<NodeId, String>,
     /// The size of a secondary copy relative to its primary, for the indexes in which it is smaller.
     pub secondary_shares: HashMap<GlobalIndexId, f64>,
+    /// The containers that each index is to cover. Without it, an index gets no further copy in its first build.
+    pub container_counts: HashMap<GlobalIndexId, usize>,
     node_excesses: ExcessLoads<NodeId>,
     partition_excesses: ExcessLoads<PartitionId>,
     /// For the nodes that have missed the latest review: how many in a row, and the time of the first.
@@ -105,6 +113,7 @@ struct PlannedPartition<'a> {
     /// Also counts the built copies whose nodes missed this review, as those of a hot partition do first.
     donor_count: usize,
     row_count: u64,
+    container_count: u32,
     primary_bytes: u64,
     /// Those of a secondary copy, which is what adding or removing a copy changes.
     byte_count: u64,
@@ -157,6 +166,8 @@ struct Review<'a> {
     partitions: Vec<PlannedPartition<'a>>,
     /// Without the failed ones.
     nodes: BTreeMap<NodeId, PlannedNode>,
+    /// The failed ones that keep the copies which alone have old rows.
+    awaited_nodes: HashSet<NodeId>,
     /// That of the copies' queries alone.
     mean_load: f64,
     byte_count: u64,
@@ -180,6 +191,7 @@ impl Balancer {
         review.charge_hot_partitions(&mut self.partition_excesses, now);
         review.remove_copies();
         review.add_copies();
+        review.add_first_build_copies(&self.container_counts);
         review.level_nodes(&mut self.node_excesses, now);
         indexes.indexes.iter().for_each(|index| review.reshape_partitions(index));
         review.finish()
@@ -245,6 +257,7 @@ impl Balancer {
                 rejecting_nodes: rejected_copies.iter().map(|(node, _)| *node).collect(),
                 donor_count,
                 row_count: reports().map(|copy| copy.size.row_count).max().unwrap_or(0),
+                container_count: reports().map(|copy| copy.container_count).max().unwrap_or(0),
                 primary_bytes,
                 byte_count: (primary_bytes as f64 * secondary_share) as u64,
                 recent_load: reports().map(|copy| copy.recent_load).sum(),
@@ -257,8 +270,19 @@ impl Balancer {
             }
         }));
         let mean_load = partitions.iter().map(|it| it.recent_load).sum::<f64>() / nodes.len().max(1) as f64;
-        let mut review =
-            Review { partitions, nodes, mean_load, byte_count: 0, max_bytes, plan: BalancePlan::default() };
+        let complete_copy_delay =
+            (replacement_delay * COMPLETE_COPY_DELAY_FACTOR).min(MAX_COMPLETE_COPY_DELAY);
+        let awaited = self.missed_reviews.iter().filter(|(_, (_, time))| now < *time + complete_copy_delay);
+        let awaited_nodes = awaited.map(|(node, _)| *node).collect();
+        let mut review = Review {
+            partitions,
+            nodes,
+            awaited_nodes,
+            mean_load,
+            byte_count: 0,
+            max_bytes,
+            plan: BalancePlan::default(),
+        };
         (0..review.partitions.len()).for_each(|position| review.account_copies(position, true));
         review
     }
@@ -334,7 +358,12 @@ impl Review<'_> {
         for position in 0..self.partitions.len() {
             let partition = &self.partitions[position];
             let mut nodes = partition.nodes.clone();
-            nodes.retain(|node| self.nodes.contains_key(node) && !partition.rejecting_nodes.contains(node));
+            let is_awaited =
+                |node: &NodeId| self.awaited_nodes.contains(node) && partition.is_only_complete_copy(*node);
+            nodes.retain(|node| {
+                (self.nodes.contains_key(node) || is_awaited(node))
+                    && !partition.rejecting_nodes.contains(node)
+            });
             if partition.is_taken || nodes.len() == partition.nodes.len() {
                 continue;
             }
@@ -491,6 +520,37 @@ impl Review<'_> {
                 break;
             }
             self.add_copy_within_budget(position, FILLED_BUDGET_SHARE);
+        }
+    }
+
+    /// An index serves from its first slice on, so its hot partitions need copies before it is activated. Those take each
+    /// slice from an earlier copy. All copies must fit at the sizes that they will have at the end.
+    fn add_first_build_copies(&mut self, container_counts: &HashMap<GlobalIndexId, usize>) {
+        let estimate_growth = |partition: &PlannedPartition| {
+            let is_started = !partition.index.is_readable() && partition.container_count > 0;
+            let final_count = *container_counts.get(&partition.index.id).filter(|_| is_started)?;
+            let factor = final_count as f64 / f64::from(partition.container_count);
+            Some((partition.byte_count as f64 * (factor - 1.0)) as u64)
+        };
+        let growths = Vec::from_iter(self.partitions.iter().map(estimate_growth));
+        let copy_counts = self.partitions.iter().map(|partition| partition.nodes.len() as u64);
+        let mut total_growth: u64 =
+            growths.iter().zip(copy_counts).map(|(it, count)| it.unwrap_or(0) * count).sum();
+        let max_copy_load = self.get_max_copy_load().max(MIN_FIRST_BUILD_COPY_LOAD);
+        for position in self.list_by_copy_load() {
+            let partition = &self.partitions[position];
+            let Some(growth) = growths[position].filter(|_| !partition.is_taken) else { continue };
+            let current_count = partition.partition.nodes.len();
+            let count = ((partition.recent_load / max_copy_load).ceil() as usize)
+                .min(MAX_GROWTH_FACTOR * current_count)
+                .min(current_count.saturating_add(partition.earned_copy_count));
+            let final_bytes = partition.byte_count + growth;
+            while self.partitions[position].nodes.len() < count
+                && self.byte_count + total_growth + final_bytes <= self.get_budget(FILLED_BUDGET_SHARE)
+                && self.add_copy(position)
+            {
+                total_growth += growth;
+            }
         }
     }
 

@@ -131,6 +131,7 @@ impl Injector<'_> {
             FaultKind::HiddenRollback if is_running => return self.hide_rollback(node).await,
             FaultKind::TwoOldDisks => return self.swap_two_disks().await,
             FaultKind::LostHistory => return self.return_with_lost_history(node).await,
+            FaultKind::RebootWithoutDirectory => return self.reboot_without_directory().await,
             FaultKind::FlipRunning => details += &self.flip_bits(node, "containers"),
             FaultKind::FlipStopped => {
                 self.cluster.processes.kill_node(node);
@@ -300,7 +301,8 @@ impl Injector<'_> {
     async fn hide_rollback(&mut self, node: usize) -> Result<()> {
         let lagging_node = self.choose_other_node(&[node]);
         let intact_node = self.choose_other_node(&[node, lagging_node]);
-        let is_wiped = self.random.random_bool(0.3);
+        // With a wiped disk, the table log elects no leader while the intact node is cut off, so no client sees the loss.
+        let is_wiped = self.random.random_bool(0.3) && !self.holds_fault;
         let details = format!(
             "node{} loses commits (wiped: {is_wiped}), node{} lags, node{} is cut off",
             node + 1,
