@@ -71,6 +71,8 @@ impl IndexFollower {
                 }
                 let missing = row_ids.to_difference(contents.get_coverage());
                 let unclaimed = missing.to_difference(&claimed);
+                let unclaimed =
+                    if copy.is_built() { self.select_overdue_rows(&unclaimed) } else { unclaimed };
                 // Under steady appends some parts are always queued, and queries can wait for those.
                 let fill_count = copy.running_fill_count.load(Ordering::Relaxed);
                 let is_filling = fill_count > 0;
