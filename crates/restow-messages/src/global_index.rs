@@ -81,6 +81,8 @@ pub struct ScanPartitions {
     pub programs: Vec<Bytes>,
     pub use_filter_cache: bool,
     pub timeout: Option<Duration>,
+    /// Set if the client has another copy to ask. A scan that would wait longer for a thread is [`PartitionOutcome::Busy`].
+    pub max_queue_delay: Option<Duration>,
     /// The version of the indexes that the client routes by. Newer ones are sent with a failure, and with any
     /// response if `accepts_indexes` is set.
     pub indexes_version: TableVersion,
@@ -116,6 +118,8 @@ pub enum PartitionOutcome {
     NeedsContainers,
     /// The table has been dropped, or has another schema or lineage. Read its version, and plan again.
     Outdated,
+    /// The queue exceeds the request's `max_queue_delay`, and the node has done no work.
+    Busy,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

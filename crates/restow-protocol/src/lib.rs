@@ -32,6 +32,7 @@ pub use congestion::{Congestion, CountedScan};
 pub use deletion_cache::DeletionCache;
 pub use failover::{
     Attempt, Backoff, FailoverPolicy, Hedge, NodeLoad, NodeLoads, NodeOrder, ReplicaFailures, RetryState,
+    SpareNode,
 };
 pub use node_settings::{LogFormat, NodeSettings};
 pub use pool::ConnectionPool;

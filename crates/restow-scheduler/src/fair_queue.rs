@@ -3,6 +3,9 @@
 //! Each level serves the flow with the lowest virtual time. A flow pays an estimate when its job starts, and
 //! the difference when it ends. A flow that returns from idle starts one estimate ahead of the level's clock,
 //! so it neither saves credit nor, by returning again and again, starves a flow that stays busy.
+//!
+//! With a quantum, the virtual time of connections counts in rounds of that length, and the oldest job of the earliest
+//! round starts first. A connection that returns from idle joins the next round.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::Hash;
@@ -19,10 +22,15 @@ pub struct Owner {
 /// Orders the jobs of one connection: a due time, then the number of the arrival.
 pub(crate) type JobKey = (Instant, u64);
 
+/// Orders the flows of a level: a virtual time or the start of its round, then the flow's first job.
+type Rank = (Duration, Option<JobKey>);
+
 #[derive(Default)]
 struct Flow<Contents> {
     contents: Contents,
     virtual_time: Duration,
+    /// Its key in [`Level::ready`], while it has a waiting job.
+    rank: Rank,
     waiting_count: usize,
     running_count: usize,
 }
@@ -32,26 +40,29 @@ struct Flow<Contents> {
 struct Level<Key, Contents> {
     flows: HashMap<Key, Flow<Contents>>,
     /// The flows with a waiting job.
-    ready: BTreeSet<(Duration, Key)>,
+    ready: BTreeSet<(Rank, Key)>,
     clock: Duration,
 }
 
 impl<Key: Clone + Hash + Ord, Contents: Default> Level<Key, Contents> {
+    /// A flow without a waiting job starts at least `idle_lead` ahead of the clock.
     fn update_flow<T>(
         &mut self,
         key: &Key,
-        estimate: Duration,
+        idle_lead: Duration,
+        compute_rank: impl FnOnce(&Flow<Contents>) -> Rank,
         update: impl FnOnce(&mut Flow<Contents>) -> T,
     ) -> T {
         let flow = self.flows.entry(key.clone()).or_default();
         if flow.waiting_count > 0 {
-            self.ready.remove(&(flow.virtual_time, key.clone()));
+            self.ready.remove(&(flow.rank, key.clone()));
         } else {
-            flow.virtual_time = flow.virtual_time.max(self.clock + estimate);
+            flow.virtual_time = flow.virtual_time.max(self.clock + idle_lead);
         }
         let result = update(flow);
         if flow.waiting_count > 0 {
-            self.ready.insert((flow.virtual_time, key.clone()));
+            flow.rank = compute_rank(flow);
+            self.ready.insert((flow.rank, key.clone()));
         } else if flow.running_count == 0 {
             self.flows.remove(key);
         }
@@ -59,7 +70,7 @@ impl<Key: Clone + Hash + Ord, Contents: Default> Level<Key, Contents> {
     }
 
     fn select_flow(&mut self) -> Option<Key> {
-        let (virtual_time, key) = self.ready.first()?;
+        let ((virtual_time, _), key) = self.ready.first()?;
         self.clock = self.clock.max(*virtual_time);
         Some(key.clone())
     }
@@ -71,7 +82,7 @@ enum Event {
     Arrival,
     Cancellation,
     Start,
-    End { prepaid: Duration, duration: Duration },
+    End { prepaid: Duration, cost: Duration },
 }
 
 impl<Contents> Flow<Contents> {
@@ -84,9 +95,9 @@ impl<Contents> Flow<Contents> {
                 self.running_count += 1;
                 self.virtual_time += estimate;
             }
-            Event::End { prepaid, duration } => {
+            Event::End { prepaid, cost } => {
                 self.running_count -= 1;
-                self.virtual_time = (self.virtual_time + duration).saturating_sub(prepaid);
+                self.virtual_time = (self.virtual_time + cost).saturating_sub(prepaid);
             }
         }
     }
@@ -114,18 +125,24 @@ pub(crate) struct FairQueue<Job> {
     pub running_count: usize,
     /// A moving average over the last few dozen jobs.
     pub mean_duration: Duration,
+    /// The same of what their owners have paid.
+    mean_cost: Duration,
+    /// With zero, connections take turns job by job.
+    quantum: Duration,
 }
 
 const INITIAL_MEAN_DURATION: Duration = Duration::from_micros(200);
 const MEAN_DURATION_WINDOW: u32 = 64;
 
 impl<Job> FairQueue<Job> {
-    pub fn new() -> Self {
+    pub fn new(quantum: Duration) -> Self {
         Self {
             users: Level::default(),
             waiting_count: 0,
             running_count: 0,
             mean_duration: INITIAL_MEAN_DURATION,
+            mean_cost: INITIAL_MEAN_DURATION,
+            quantum,
         }
     }
 
@@ -135,10 +152,19 @@ impl<Job> FairQueue<Job> {
         event: Event,
         update_jobs: impl FnOnce(&mut BTreeMap<JobKey, Job>) -> T,
     ) -> T {
-        let estimate = self.mean_duration;
-        self.users.update_flow(&owner.user, estimate, |user| {
+        let estimate = self.mean_cost;
+        let quantum = self.quantum;
+        let rank_user = |user: &Flow<_>| (user.virtual_time, None);
+        let rank_connection = |connection: &Flow<BTreeMap<JobKey, Job>>| {
+            let time_in_round =
+                connection.virtual_time.as_nanos().checked_rem(quantum.as_nanos()).unwrap_or(0);
+            let round_start = connection.virtual_time - Duration::from_nanos(time_in_round as u64);
+            (round_start, connection.contents.keys().next().copied())
+        };
+        let idle_lead = if quantum.is_zero() { estimate } else { quantum };
+        self.users.update_flow(&owner.user, estimate, rank_user, |user| {
             user.record_event(event, estimate);
-            user.contents.update_flow(&owner.connection_id, estimate, |connection| {
+            user.contents.update_flow(&owner.connection_id, idle_lead, rank_connection, |connection| {
                 connection.record_event(event, estimate);
                 update_jobs(&mut connection.contents)
             })
@@ -164,14 +190,21 @@ impl<Job> FairQueue<Job> {
         let (_, job) = self.record_event(&owner, Event::Start, BTreeMap::pop_first)?;
         self.waiting_count -= 1;
         self.running_count += 1;
-        Some((job, StartedJob { owner, prepaid: self.mean_duration }))
+        Some((job, StartedJob { owner, prepaid: self.mean_cost }))
     }
 
-    pub fn end_job(&mut self, StartedJob { owner, prepaid }: StartedJob, duration: Duration) {
+    /// The job has held its thread for `duration`, and its owner pays `cost`.
+    pub fn end_job(&mut self, StartedJob { owner, prepaid }: StartedJob, duration: Duration, cost: Duration) {
         self.running_count -= 1;
-        self.record_event(&owner, Event::End { prepaid, duration }, |_| ());
-        self.mean_duration =
-            (self.mean_duration * (MEAN_DURATION_WINDOW - 1) + duration) / MEAN_DURATION_WINDOW;
+        self.record_event(&owner, Event::End { prepaid, cost }, |_| ());
+        for (mean, value) in [(&mut self.mean_duration, duration), (&mut self.mean_cost, cost)] {
+            *mean = (*mean * (MEAN_DURATION_WINDOW - 1) + value) / MEAN_DURATION_WINDOW;
+        }
+    }
+
+    /// Returns how many jobs a busy connection runs in one round.
+    pub fn estimate_jobs_per_round(&self) -> usize {
+        (self.quantum.as_nanos() / self.mean_cost.as_nanos().max(1)).max(1) as usize
     }
 
     pub fn count_jobs(&self, owner: &Owner) -> JobCounts {
@@ -192,10 +225,12 @@ impl<Job> FairQueue<Job> {
 mod tests {
     use super::*;
 
+    const QUANTUM: Duration = Duration::from_millis(4);
+
     /// Keeps `depth` jobs of each `(user, connection, depth, job duration in ms)` queued, and returns the percentage
     /// of the time that each one gets.
-    fn measure_shares(flows: &[(&str, u64, usize, u64)]) -> Vec<u64> {
-        let mut queue = FairQueue::new();
+    fn measure_shares(quantum: Duration, flows: &[(&str, u64, usize, u64)]) -> Vec<u64> {
+        let mut queue = FairQueue::new(quantum);
         let now = Instant::now();
         let mut arrival_count = 0;
         let mut push_job = |queue: &mut FairQueue<usize>, index: usize| {
@@ -210,7 +245,8 @@ mod tests {
         for _ in 0..10_000 {
             let (index, started_job) = queue.start_job().unwrap();
             times[index] += flows[index].3;
-            queue.end_job(started_job, Duration::from_millis(flows[index].3));
+            let duration = Duration::from_millis(flows[index].3);
+            queue.end_job(started_job, duration, duration);
             push_job(&mut queue, index);
         }
         times
@@ -221,18 +257,47 @@ mod tests {
 
     #[test]
     fn users_get_equal_time_whatever_their_connections_backlog_and_job_size() {
-        assert_eq!(measure_shares(&[("a", 1, 500, 10), ("a", 2, 2, 1), ("b", 3, 2, 1)]), [25, 25, 50]);
+        for quantum in [Duration::ZERO, QUANTUM] {
+            let shares = measure_shares(quantum, &[("a", 1, 500, 10), ("a", 2, 2, 1), ("b", 3, 2, 1)]);
+            assert_eq!(shares, [25, 25, 50]);
+        }
     }
 
     #[test]
     fn flows_that_keep_returning_from_idle_do_not_starve_a_busy_one() {
-        let shares = measure_shares(&[("a", 1, 1, 1), ("a", 2, 1, 1), ("a", 3, 1, 1), ("a", 4, 100, 1)]);
-        assert_eq!(shares, [25, 25, 25, 25]);
+        let flows = [("a", 1, 1, 1), ("a", 2, 1, 1), ("a", 3, 1, 1), ("a", 4, 100, 1)];
+        assert_eq!(measure_shares(Duration::ZERO, &flows), [25, 25, 25, 25]);
+        // Each round has one job of each of the first three, and a quantum of the last.
+        assert_eq!(measure_shares(QUANTUM, &flows), [14, 14, 14, 57]);
+    }
+
+    /// Queues a job of each of `connection_ids`, and returns those ids in the order in which the jobs start.
+    fn list_start_order(connection_ids: &[u64], duration: Duration, cost: Duration) -> Vec<u64> {
+        let mut queue = FairQueue::new(QUANTUM);
+        let now = Instant::now();
+        for (index, connection_id) in (0..).zip(connection_ids.iter().copied()) {
+            queue.push_job(&Owner { connection_id, ..Owner::default() }, (now, index), connection_id);
+        }
+        let run_job = || {
+            let (connection_id, started_job) = queue.start_job()?;
+            queue.end_job(started_job, duration, cost);
+            Some(connection_id)
+        };
+        std::iter::from_fn(run_job).collect()
+    }
+
+    #[test]
+    fn jobs_start_in_the_order_of_their_arrival_until_a_connection_has_paid_its_quantum() {
+        let arrivals = [3, 3, 3, 3, 3, 3, 1, 2, 1];
+        for duration in [QUANTUM / 4, QUANTUM * 10] {
+            assert_eq!(list_start_order(&arrivals, duration, QUANTUM / 4), [3, 3, 3, 3, 1, 2, 1, 3, 3]);
+        }
+        assert_eq!(list_start_order(&arrivals, QUANTUM, QUANTUM), [3, 1, 2, 3, 1, 3, 3, 3, 3]);
     }
 
     #[test]
     fn an_owner_without_jobs_leaves_no_state() {
-        let mut queue = FairQueue::new();
+        let mut queue = FairQueue::new(QUANTUM);
         let owner = Owner::default();
         let now = Instant::now();
         queue.push_job(&owner, (now, 1), "started");
@@ -240,7 +305,7 @@ mod tests {
         let (_, started_job) = queue.start_job().unwrap();
         assert_eq!(queue.cancel_job(&owner, (now, 1)), None);
         assert_eq!(queue.cancel_job(&owner, (now, 2)), Some("cancelled"));
-        queue.end_job(started_job, Duration::ZERO);
+        queue.end_job(started_job, Duration::ZERO, Duration::ZERO);
         assert!(queue.users.flows.is_empty() && queue.users.ready.is_empty());
     }
 }

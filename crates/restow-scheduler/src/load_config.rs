@@ -34,6 +34,9 @@ pub struct AdmissionConfig {
     pub light_jobs_per_thread: usize,
     /// A page lets its connection's later pages go first for as long as its query has run, but at most this long.
     pub max_deferral: Duration,
+    /// The CPU time of short pages that a connection may use in each round of its user's connections. So the pages of
+    /// equally busy clients start in the order of their arrival. See journal/query-tail.md.
+    pub connection_quantum: Duration,
     /// After a longer page, none runs on its connection's own thread. Waking a pool's thread then adds only a few percent.
     pub max_connection_page_duration: Duration,
     /// The duration of a page on a network thread. The scan continues in a queue.
@@ -137,6 +140,7 @@ impl Default for LoadConfig {
                 light_caller_ratio: 4,
                 light_jobs_per_thread: 4,
                 max_deferral: Duration::from_millis(200),
+                connection_quantum: Duration::from_millis(4),
                 max_connection_page_duration: Duration::from_millis(2),
                 inline_page_duration: Duration::from_millis(1),
                 inline_time_percent: 70,

@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 
 use crate::continuation::deliver_and_continue;
 use crate::fair_queue::{FairQueue, JobCounts, JobKey};
-use crate::{Owner, Priority};
+use crate::{Owner, Priority, estimate_thread_cpu_time};
 
 /// A user and a connection may together hold as many jobs as there are free slots, so none can take them all.
 const QUEUE_CAPACITY: usize = 16_384;
@@ -26,6 +26,8 @@ const IDLE_EXIT_DELAY: Duration = Duration::from_secs(if cfg!(test) { 1 } else {
 
 thread_local! {
     static HAS_LOW_PRIORITY: Cell<bool> = const { Cell::new(false) };
+    /// The time that the thread's job has been blocked, and the start of its current wait.
+    static BLOCKED_TIME: Cell<(Duration, Option<Instant>)> = const { Cell::new((Duration::ZERO, None)) };
     static CURRENT_POOL: OnceCell<Arc<Shared>> = const { OnceCell::new() };
 }
 
@@ -69,6 +71,8 @@ struct PoolConfig {
     priority: Priority,
     max_thread_count: usize,
     max_blocked_count: usize,
+    /// See [`WorkerPool::with_cpu_time_rounds`].
+    quantum: Option<Duration>,
     set_up_thread: fn(),
 }
 
@@ -127,13 +131,14 @@ impl WorkerPool {
             priority,
             max_thread_count,
             max_blocked_count: 0,
+            quantum: None,
             set_up_thread: || {},
         })
     }
 
     fn from_config(config: PoolConfig) -> Self {
         let state = State {
-            queue: FairQueue::new(),
+            queue: FairQueue::new(config.quantum.unwrap_or_default()),
             arrival_count: 0,
             thread_count: 0,
             idle_threads: Vec::new(),
@@ -155,6 +160,12 @@ impl WorkerPool {
         Self::from_config(PoolConfig { max_blocked_count, ..self.config })
     }
 
+    /// Lets each connection use `quantum` in a round, and charges a job only its CPU time and the waits that it reports
+    /// to [`set_thread_blocked`]. A short job that is preempted would otherwise cost its owner dozens of turns.
+    pub fn with_cpu_time_rounds(self, quantum: Duration) -> Self {
+        Self::from_config(PoolConfig { quantum: Some(quantum), ..self.config })
+    }
+
     pub fn get_max_thread_count(&self) -> usize {
         self.config.max_thread_count
     }
@@ -162,8 +173,9 @@ impl WorkerPool {
     pub fn get_backlog(&self, owner: &Owner) -> Backlog {
         let state = self.shared.state.lock();
         let jobs = state.queue.count_jobs(owner);
-        // Each other flow runs at most one job for each of the owner's.
-        let user_job_count = jobs.of_user.min((jobs.of_connection + 1) * jobs.connection_count);
+        // Each other flow runs at most one job for each of the owner's, and the rest of its round.
+        let connection_job_count = jobs.of_connection + state.queue.estimate_jobs_per_round();
+        let user_job_count = jobs.of_user.min(connection_job_count * jobs.connection_count);
         let earlier_count = jobs.total.min((user_job_count + 1) * jobs.user_count);
         let waiting_count = (earlier_count + 1).saturating_sub(state.get_job_limit());
         Backlog { jobs, owner_delay: state.estimate_delay(waiting_count) }
@@ -283,6 +295,9 @@ fn start_thread(shared: Arc<Shared>, config: PoolConfig, added_priority: Priorit
 /// a core. Another job can start meanwhile. Each call with true is followed by one with false.
 pub fn set_thread_blocked(is_blocked: bool) {
     let Some(shared) = CURRENT_POOL.with(|pool| pool.get().cloned()) else { return };
+    let (blocked_time, start_time) = BLOCKED_TIME.get();
+    let wait = start_time.map_or(Duration::ZERO, |time| time.elapsed());
+    BLOCKED_TIME.set((blocked_time + wait, is_blocked.then(Instant::now)));
     let mut state = shared.state.lock();
     if !is_blocked {
         state.blocked_count -= 1;
@@ -322,15 +337,25 @@ fn run_jobs(shared: &Shared) {
         };
         has_released_memory = false;
         let idle_threads: [_; MAX_WAKING_THREAD_COUNT] = std::array::from_fn(|_| state.take_idle_thread());
-        let duration = MutexGuard::unlocked(&mut state, || {
+        let charges_cpu_time = state.config.quantum.is_some();
+        let (duration, cost) = MutexGuard::unlocked(&mut state, || {
             idle_threads.into_iter().flatten().for_each(|wakeup| _ = wakeup.notify_one());
-            let start_time = Instant::now();
-            // A panic drops the job's sender, which fails that call alone.
-            let _ = catch_unwind(AssertUnwindSafe(job));
-            start_time.elapsed()
+            run_timed_job(job, charges_cpu_time)
         });
-        state.queue.end_job(started_job, duration);
+        state.queue.end_job(started_job, duration, cost);
     }
+}
+
+/// Returns the duration of `job`, and what its owner pays.
+fn run_timed_job(job: Job, charges_cpu_time: bool) -> (Duration, Duration) {
+    let start_time = Instant::now();
+    let start_cpu_time = charges_cpu_time.then(estimate_thread_cpu_time);
+    // A panic drops the job's sender, which fails that call alone.
+    let _ = catch_unwind(AssertUnwindSafe(job));
+    let duration = start_time.elapsed();
+    let (blocked_time, _) = BLOCKED_TIME.take();
+    let cpu_time = start_cpu_time.map(|start| estimate_thread_cpu_time().saturating_sub(start));
+    (duration, cpu_time.map_or(duration, |cpu_time| cpu_time + blocked_time))
 }
 
 /// Returns false after `timeout`. A thread that has released its memory is woken last.
@@ -434,6 +459,23 @@ mod tests {
         };
         for is_blocked in [true, false, true] {
             assert_eq!(run_jobs(is_blocked).await, if is_blocked { 4 } else { 1 });
+        }
+    }
+
+    #[tokio::test]
+    async fn a_job_pays_for_a_wait_only_if_it_reports_it() {
+        let wait = Duration::from_millis(200);
+        let pool = WorkerPool::new("test", Priority::Normal, 1);
+        for is_reported in [true, false] {
+            let job = move || {
+                is_reported.then(|| set_thread_blocked(true));
+                std::thread::sleep(wait);
+                is_reported.then(|| set_thread_blocked(false));
+            };
+            let (duration, cost) =
+                pool.run_job(move || Ok(run_timed_job(Box::new(job), true))).await.unwrap();
+            assert!(duration >= wait);
+            assert_eq!(cost >= wait, is_reported, "{cost:?}");
         }
     }
 

@@ -328,23 +328,40 @@ impl IndexScan<'_> {
         let pool = self.client.get_pool();
         let nodes = &group[0].nodes;
         pool.discover_nodes(nodes).await;
-        let policy = FailoverPolicy {
+        let mut policy = FailoverPolicy {
             preferred_node,
             hedge: if nodes.len() == 1 { Hedge::IfUnresponsive } else { Hedge::WithinBudget(HEDGE_DELAY) },
             // If several copies are unresponsive, the likelier cause is an overload, which the containers would worsen.
             fails_if_unresponsive: nodes.len() == 1,
             ..FailoverPolicy::default()
         };
-        let send_request = async |attempt: Attempt| {
-            let partitions =
-                Vec::from_iter(group.iter().copied().filter(|it| it.nodes.contains(&attempt.node)));
-            let (outcome, payload) = self.call_node(routes, attempt, &partitions, selection).await?;
-            Ok((partitions, outcome, payload))
+        let is_spare = |node: &NodeId| {
+            Some(*node) != preferred_node && group.iter().all(|partition| partition.nodes.contains(node))
         };
-        let result = pool.run_with_failover(policy, |_| nodes.clone(), send_request).await;
-        let ((partitions, outcome, payload), _) = result.map_err(Interruption::Error)?;
+        let mut spare = pool.choose_spare_node(nodes.iter().copied().filter(is_spare));
+        let (partitions, outcome, payload) = loop {
+            let send_request = async |attempt: Attempt| {
+                let partitions =
+                    Vec::from_iter(group.iter().copied().filter(|it| it.nodes.contains(&attempt.node)));
+                let is_first = Some(attempt.node) == preferred_node && !attempt.is_hedge;
+                let limit = spare.filter(|_| is_first).map(|spare| spare.max_queue_delay);
+                let (outcome, payload) =
+                    self.call_node(routes, attempt, &partitions, selection, limit).await?;
+                Ok((partitions, outcome, payload))
+            };
+            let result = pool.run_with_failover(policy, |_| nodes.clone(), send_request).await;
+            match (result.map_err(Interruption::Error)?.0, spare.take()) {
+                // The busy node remains a candidate, in case the spare one fails.
+                ((_, PartitionOutcome::Busy, _), Some(spare)) => policy.preferred_node = Some(spare.node),
+                (reply, _) => break reply,
+            }
+        };
         let coverage = match outcome {
             PartitionOutcome::Scanned(coverage) => coverage,
+            PartitionOutcome::Busy => {
+                let error = Error::internal("a node is busy although the request has no max_queue_delay");
+                return Err(Interruption::Error(error));
+            }
             PartitionOutcome::TooLarge => return Err(self.create_size_interruption()),
             PartitionOutcome::NeedsContainers => {
                 return Err(Interruption::Outcome(IndexScanOutcome::Partial(None)));
@@ -370,6 +387,7 @@ impl IndexScan<'_> {
         Attempt { node, is_hedge }: Attempt,
         partitions: &[&Partition],
         selection: &Selection<'_>,
+        max_queue_delay: Option<Duration>,
     ) -> Result<(PartitionOutcome, Bytes), CallError> {
         let client = self.client;
         let send_time = Instant::now();
@@ -385,6 +403,7 @@ impl IndexScan<'_> {
             programs: self.programs.to_vec(),
             use_filter_cache: client.shared.use_filter_cache,
             timeout: client.get_deadline().map(|deadline| deadline.saturating_duration_since(send_time)),
+            max_queue_delay,
             indexes_version: routes.indexes.changed_at,
             accepts_indexes: routes.is_due_for_refresh(),
         };

@@ -61,6 +61,7 @@ impl ScanPools {
             light: WorkerPool::new("light scan", Priority::Normal, thread_count.div_ceil(4) + 1),
             interactive: WorkerPool::new("scan", Priority::Low, thread_count)
                 .with_blocked_threads(blocked_thread_count)
+                .with_cpu_time_rounds(config.connection_quantum)
                 .with_thread_setup(|| restow_format::set_disk_wait_listener(set_thread_blocked)),
             long: WorkerPool::new("long scan", Priority::Background, thread_count)
                 .with_thread_setup(restow_format::lower_thread_read_priority),
@@ -76,6 +77,11 @@ impl ScanPools {
     /// Returns how long the node would need for its waiting short queries.
     pub fn estimate_queue_delay(&self) -> Duration {
         self.interactive.estimate_total_delay() + self.read_cache.estimate_total_delay()
+    }
+
+    /// Returns how long a new query of `owner` would wait for a thread.
+    pub fn estimate_wait(&self, owner: &Owner) -> Duration {
+        self.interactive.get_backlog(owner).owner_delay
     }
 
     pub fn record_long_page(&self, cpu_time: Duration, wall_time: Duration) {

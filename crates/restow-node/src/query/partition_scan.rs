@@ -15,7 +15,7 @@ use restow_types::{Error, ErrorKind, InjectedBug, PartitionId, ReadView, Result,
 use super::increments::list_increment_row_ids;
 use super::late_rows::LateRowFilter;
 use super::partition_pages::ScannedRows;
-use super::{MAX_PROGRAM_COUNT, QueryService, check_limit};
+use super::{MAX_PROGRAM_COUNT, QueryService, check_limit, get_owner};
 use crate::global_index::{FollowerState, IndexFollower, PartitionCopy, list_uncovered_rows};
 use crate::process::metrics::metric;
 
@@ -65,6 +65,15 @@ impl QueryService {
         follower.record_query_arrival();
         if let Some(id) = find_missing_copy(follower, &request) {
             return Err(self.global_indexes.create_missing_copy_error(id));
+        }
+        if request.max_queue_delay.is_some_and(|limit| self.scans.estimate_wait(&get_owner(caller)) > limit) {
+            metric!(
+                IntCounterVec,
+                "restow_redirected_scans_total",
+                "Scans of partitions left to another copy"
+            )
+            .inc();
+            return Ok((PartitionOutcome::Busy, Bytes::new()));
         }
         let accepts_increments =
             matches!(request.rows, RequestedRows::Current { accepts_increments: true, .. });

@@ -6,6 +6,7 @@ mod node_load;
 mod rate_budget;
 mod replica_failures;
 mod rounds;
+mod spare_node;
 
 use std::time::{Duration, Instant};
 
@@ -21,6 +22,7 @@ pub use self::node_load::{NodeLoad, NodeLoads};
 pub(crate) use self::rate_budget::RateBudget;
 pub use self::replica_failures::ReplicaFailures;
 pub use self::rounds::RetryState;
+pub use self::spare_node::SpareNode;
 use crate::{CallError, ConnectionPool, Request};
 
 /// The delay before each attempt after the first round.

@@ -1,6 +1,7 @@
 //! Queries through global indexes give the containers' answers, whatever happens to the partitions.
 
 mod builds;
+mod busy_copies;
 mod changes;
 mod command;
 mod confirmation;
