@@ -57,9 +57,28 @@ test costs as much as the lookup once those are a minute's worth, and a cold zon
 ## Lost deletions
 
 A forced recovery can lose a change, or a corrupt block of ids. The source has the longest log, so no survivor's file has more; but every node that has scanned the table has
-the ids in memory. The client reads them from the node with the latest position before the recovery, and commits the missing ones as a change before any salvage.
-A node that has followed a lost history restarts, so its ids never name other rows. Of a lost update only the deletion can be repeated; a missing row was preferred to an
-overwritten value that returns.
+the ids in memory. A node that has followed a lost history restarts, so its ids never name other rows. Of a lost update only the deletion can be repeated; a missing row
+was preferred to an overwritten value that returns.
+
+At first the command read the ids before the recovery, and committed the missing ones after it. The table served for up to 7 s in between, so queries saw the rows, an `UPDATE`
+copied them under new ids, and an interrupted command lost the ids for good. The options were weighed, and only the last was built:
+
+| Option | Against it |
+|---|---|
+| Repeat the deletions before the rewind, in the holder's successor | A forced table log takes no append until its containers have been rewound. |
+| Keep the ids in the table log, as one more holder | Up to 125 MB in every snapshot, and a second source for backups, purges and expiries. |
+| Fence the table, and let the command bypass the fence | Uploads read the table on both sides, so the bypass reaches relays and containers. An interrupted command leaves an outage. |
+| **Fence the table, and let its log's leader repeat them** | It needs every live node to answer, as the recovery does. |
+
+- **The entry that loses a deletion sets the fence**: a rewind, a fork or a discarded container. A forced log cannot know what it has lost, so it is fenced if any node has ids of the
+  table. A table without deletions never is.
+- The fence rejects version reads and the id checks of appends. Otherwise a container whose id the directory has reused could get rows that the cached ids name.
+- The leader subtracts the intact blocks from the nodes' ids, and has the change stream's container commit the rest. It removes the fence only in the lineage that it has examined, so a further loss keeps it.
+- The repetition advances the count of changes by 2^32. A rewind sets that count back, so a stalled change from the lost history could otherwise have the next offset.
+- The earlier versions expire, because `--at-version` would show the rows.
+- A node used to evict a set of ids when a load for a newer lineage *began*. Two rewinds of other containers could thus evict the only copy, so now only a load that succeeds evicts.
+- `state/deletion_fence.rs` checks three losses and two failures of the leader on the real table log: 13,783 states, and a counterexample without the check of the lineage.
+- A corrupt block of ids needs no fence until the repetition, since a scan without the ids fails. The command salvages a table only after its repetition has succeeded.
 
 ## Hazards
 
@@ -112,6 +131,8 @@ A scan then cost 0.48 ms against 0.34 before, but the table had also grown by 25
 - Test ids with vector gathers. A cached mask would avoid the test for a table that has no further changes, and would restore the statistics and both caches, which any deletion in a
   block's range of ids turns off.
 - An update sends its rows, its deletions and its commit in separate calls, where an append needs one.
+- A node keeps the ids of an earlier lineage for an hour or more. If a forced directory and log have both forgotten a container and reused its id, a second forced recovery in that time could
+  apply those ids to the new rows. This comes from reading the code; no test has shown it.
 - Each node caches a table's whole set, and fetches it again after each expiry. Fetching by target container would bound both.
 - Changes do not use exchanges. They could: the client now sends the deleted rows to a task whose node cannot fetch them because their container has expired.
 
@@ -119,3 +140,5 @@ A scan then cost 0.48 ms against 0.34 before, but the table had also grown by 25
 
 Three runs of `bench/measure_changes.py` on 12 cores of their own. Deleting 1,000 rows took 1.2 to 1.4 times a lookup plus an append, and updating them 1.9 to 2.2 times.
 Deleting a tenth took 1.2 to 1.4 times its scan. A merge of 10,000 rows took 15 to 26 ms. A lookup's node CPU time rose from 0.34 to 0.37 ms to 0.43 to 0.46 with 1% of the rows deleted.
+
+An update has not been timed at a billion rows, because `restow-bench scale` sends only deletions. There a deletion took 88 ms, against 22 ms for a lookup and 58 ms for an append.
