@@ -51,6 +51,6 @@ async fn a_busy_node_leaves_a_scan_to_another_copy_unless_that_fails() {
     };
     wait_for_requests(&fixture.cluster, 2).await;
     // The busy node, the dead one, and the busy one again.
-    fixture.cluster.kill_node(1).unwrap();
+    fixture.cluster.kill_node(1);
     wait_for_requests(&fixture.cluster, 3).await;
 }
