@@ -57,7 +57,7 @@ test costs as much as the lookup once those are a minute's worth, and a cold zon
 ## Lost deletions
 
 A forced recovery can lose a change, or a corrupt block of ids. The source has the longest log, so no survivor's file has more; but every node that has scanned the table has
-the ids in memory. A node that has followed a lost history restarts, so its ids never name other rows. Of a lost update only the deletion can be repeated; a missing row
+the ids in memory. Those must [never name other rows](#hazards). Of a lost update only the deletion can be repeated; a missing row
 was preferred to an overwritten value that returns.
 
 At first the command read the ids before the recovery, and committed the missing ones after it. The table served for up to 7 s in between, so queries saw the rows, an `UPDATE`
@@ -85,6 +85,7 @@ copied them under new ids, and an interrupted command lost the ids for good. The
 | Hazard | Rule |
 |---|---|
 | A deletion names an id that a later append gets | The holder's leader accepts only published ids. A rewind or a forced recovery seals the containers that may have lost rows, once `EnableChanges` has been applied. |
+| A forced directory and log forget a container, and a second recovery applies its cached ids to the rows of a new one with its id. This lost 52 of 400 rows in a test. | The forced log skips every container id that a node's cached ids name, and seals the unplaced containers that it knew. A node that took no part in an incarnation discards the table's ids. |
 | A holder expires before its targets | It waits for them, and seals the open ones. `expiry_version` is part of the view, so caches start again after an expiry. |
 | Salvage copies deleted rows under new ids | It is a change, and subtracts deletions. |
 | A self-replacement misses a deletion | The contents hash includes the position. |
@@ -131,8 +132,6 @@ A scan then cost 0.48 ms against 0.34 before, but the table had also grown by 25
 - Test ids with vector gathers. A cached mask would avoid the test for a table that has no further changes, and would restore the statistics and both caches, which any deletion in a
   block's range of ids turns off.
 - An update sends its rows, its deletions and its commit in separate calls, where an append needs one.
-- A node keeps the ids of an earlier lineage for an hour or more. If a forced directory and log have both forgotten a container and reused its id, a second forced recovery in that time could
-  apply those ids to the new rows. This comes from reading the code; no test has shown it.
 - Each node caches a table's whole set, and fetches it again after each expiry. Fetching by target container would bound both.
 - Changes do not use exchanges. They could: the client now sends the deleted rows to a task whose node cannot fetch them because their container has expired.
 

@@ -169,10 +169,7 @@ impl Recovery<'_> {
         let placements = match directory_plan {
             Some(_) => None,
             None => match self.read_placements().await {
-                // That replica may show, once it is open, that the directory needs force.
-                Err(error)
-                    if plan.unexamined_replicas.iter().any(|(group, ..)| *group == GroupId::Directory) =>
-                {
+                Err(error) if self.may_directory_need_force(&plan).await => {
                     return Ok(RoundOutcome { failures: vec![error], ..RoundOutcome::default() });
                 }
                 placements => Some(placements?),
@@ -228,6 +225,12 @@ impl Recovery<'_> {
             outcome.failures.extend(waiting_groups.map(describe_wait));
         }
         Ok(outcome)
+    }
+
+    /// A replica can show that only once it is open, which may be after `plan` was made.
+    async fn may_directory_need_force(&self, plan: &Plan) -> bool {
+        plan.unexamined_replicas.iter().any(|(group, ..)| *group == GroupId::Directory)
+            || self.plan_groups().await.is_ok_and(|plan| plan.groups.contains_key(&GroupId::Directory))
     }
 
     async fn read_placements(&self) -> Result<BTreeMap<GroupId, Placement>> {
