@@ -132,6 +132,8 @@ A scan then cost 0.48 ms against 0.34 before, but the table had also grown by 25
 - Test ids with vector gathers. A cached mask would avoid the test for a table that has no further changes, and would restore the statistics and both caches, which any deletion in a
   block's range of ids turns off.
 - An update sends its rows, its deletions and its commit in separate calls, where an append needs one.
+- A node that only caches a table's ids knows no position of its log. If that log [continues from old disks](../docs/guarantees.md#beyond-one-failure) with the node's consent, the
+  ids can name new rows, which a later forced recovery would delete. This comes from reading the code.
 - Each node caches a table's whole set, and fetches it again after each expiry. Fetching by target container would bound both.
 - Changes do not use exchanges. They could: the client now sends the deleted rows to a task whose node cannot fetch them because their container has expired.
 
