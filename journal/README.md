@@ -11,7 +11,7 @@ code as it was when they were written, in the terms of that time. [The manual](.
 | Queries | [query-path](query-path.md), [scan-engine](scan-engine.md), [query-cost](query-cost.md), [small-queries](small-queries.md), [memory-latency](memory-latency.md), [code-layout](code-layout.md), [query-speed](query-speed.md), [cold-data](cold-data.md), [segment-layout](segment-layout.md), [filter-cache](filter-cache.md), [cached-aggregates](cached-aggregates.md), [work-admission](work-admission.md), [allocator](allocator.md), [sandbox](sandbox.md), [python-programs](python-programs.md) |
 | SQL | [sql-planning](sql-planning.md), [sql-correctness](sql-correctness.md), [wrong-values](wrong-values.md), [deterministic-answers](deterministic-answers.md), [exact-sums](exact-sums.md), [aggregate-pushdown](aggregate-pushdown.md), [exchanges](exchanges.md), [range-exchanges](range-exchanges.md), [stored-results](stored-results.md), [expression-pushdown](expression-pushdown.md), [geography-functions](geography-functions.md), [views](views.md), [json](json.md), [library-review](library-review.md) |
 | Self-organization | [advisor](advisor.md), [learned-layout](learned-layout.md), [quad-tree](quad-tree.md), [pooled-evidence](pooled-evidence.md), [whole-container-design](whole-container-design.md), [recent-rows-and-sizes](recent-rows-and-sizes.md), [review-cost](review-cost.md), [hash-indexes](hash-indexes.md) |
-| Load and scale | [overload](overload.md), [admission](admission.md), [scaling](scaling.md), [many-machines](many-machines.md), [long-run](long-run.md), [cost-of-fixes](cost-of-fixes.md), [version-reads](version-reads.md), [row-feed](row-feed.md), [index-upkeep](index-upkeep.md), [global-indexes](global-indexes.md), [index-builds](index-builds.md), [partial-coverage](partial-coverage.md) |
+| Load and scale | [overload](overload.md), [admission](admission.md), [scaling](scaling.md), [many-machines](many-machines.md), [long-run](long-run.md), [cost-of-fixes](cost-of-fixes.md), [version-reads](version-reads.md), [row-feed](row-feed.md), [index-upkeep](index-upkeep.md), [global-indexes](global-indexes.md), [index-builds](index-builds.md), [partial-coverage](partial-coverage.md), [first-builds](first-builds.md) |
 | Clients and network | [transport](transport.md), [security](security.md), [gateway](gateway.md), [gateway-tokens](gateway-tokens.md), [postgres-protocol](postgres-protocol.md), [python-package](python-package.md) |
 | Benchmarks | [where-the-time-goes](where-the-time-goes.md), [benchmark-cost](benchmark-cost.md), [benchmark-method](benchmark-method.md), [peer-tuning](peer-tuning.md), [herd](herd.md) |
 | Other | [crate-structure](crate-structure.md), [load-controls](load-controls.md) |

@@ -165,10 +165,7 @@ On 460 machines a steady state read 340 to 1,060 MB/s, and nodes extracted up to
 
 ## Not done
 
-- A hot partition gets further copies only once its index is activated. At full size, one run had a p99 of 5 to 8 s for 20 s around the activation, with long queues
-  of partition scans and 46% of the CPU time idle. A copy that is added earlier would have to read its donor, and not join the shuffle.
-- Builds share the cores equally with scans that no index serves, and outrank those that wait for them. On 12 nodes with 21 million rows and a loaded host, the median of seven such
-  shapes rose from 67 to 154 ms during builds. Builds at the lowest priority while no scan queues would avoid that, but could slow a build in a closed loop.
+- [First builds](first-builds.md) has since added copies during a build, and lowered the priority of further builds.
 - The queries of a partition whose only copy is suspected go to the containers, even if it is merely overloaded.
 - A new index's first copy still takes the space of other indexes' second copies. Its size is estimated from its number of columns, which was up to 30% off, too much for a stricter rule.
 - An index's savings are estimated from its rate of queries and their oldest containers, not measured. Only unit tests cover an eviction.

@@ -97,7 +97,7 @@ That now needs a corruption which no read has reported.
 These are still linear:
 
 - A corrupt block discards its segment, which can be half of a partition.
-- The listing of a donor's segments has every block's descriptor in one message, whose limit is 64 MiB.
+- A listing of a donor has all the descriptors of at least one segment in one message, whose limit is 64 MiB.
 - Each new version of an open container builds its manifest and that manifest's summary, at about 2,750 blocks for 22 GB.
 
 ## Reads of queries before other reads
@@ -129,5 +129,27 @@ On 21 million rows, the new order scans 15,500 rows for a region of 3,000, from 
 
 ## An index that was not learned
 
-A run with 180 million rows on 6 nodes, with a quiet disk and 8 cores, gave no figures for cold data. It first waits for an index on `lat` that includes `carrier`, and
-eight rounds of grouped aggregates and `restow organize` created none. That is not traced.
+A script that loads 96 containers at once and then waits for an index on `lat` never got one. The advisor had created it on `ts`, `lat` and `lon`, so all new rows went to the newest cells.
+A time is recognized by its rank correlation with the row ids, and concurrent appends through several write streams commit in any order. It now also counts as one if 70% of the steps between
+the sample's points are short and go one way. A rule by the column's type would miss times and sequence numbers in integers, and one by the containers' bounds would exclude a routing key.
+
+With 45 million rows the script then finished. Each node had 0.63 GB, and the load average was 90, so the rates are mostly noise: the mix had 3,556 queries a second cached, 3,827 with 224 MiB, and 1,381 with 3,000
+reads a second too, of which it used 333. The p99s were 36, 30 and 114 ms. **Two thirds of the cached rate at a tenth of the memory is not shown**; that needs 20 GB of disk and quiet cores.
+
+## Losing nodes with cold disks
+
+Secondary copies hold about a third of the days, so without a node its primaries' old rows are read from the containers. The balancer replaced that node after 3 s, and its successors then made passes over
+the same disks. A node that returned had lost its copies, so each further kill met more unfinished primaries. Such a primary now stays ten times as long, up to a minute. Small nodes also keep 64 MiB of
+headroom in place of 38.
+
+| 6 nodes of 0.76 GB, 500 queries a second, each killed in turn | Failed | Worst p99 of 6 s for each kill | Peak memory |
+|---|---|---|---|
+| Before: four kills, beside a test suite on the same cores | 2 | 5.4, 3.4, 4.1, 3.4 s | 92% of the limit |
+| After both changes: six kills | 0 | 2.7 s, then 19 to 48 ms | 79% |
+
+The two runs had different neighbours, and the changes were not run apart.
+
+LOSS
+
+With empty caches, 14 region queries took 9.4 reads on average: 12 took at most 12, one 15 and one 28. The number follows the partitions, segments and leaves that a square overlaps, each of which costs a read
+of a directory or of a run. By the model above, reading gaps of 128 kB would save a third of the reads for twice the bytes, which a disk of 3,000 IOPS and 125 MB/s delivers later. So **the worst case stays over 12**.

@@ -216,6 +216,15 @@ fn the_partitions_of_a_hashed_index_get_second_copies_first() {
     assert_eq!(count_single_copies(&simulation.indexes.indexes[1]), 0);
 }
 
+/// Expected failure: the queries of a single copy read the containers while its node is down.
+#[test]
+#[should_panic(expected = "partitions have one copy")]
+fn each_partition_survives_a_node_although_the_budget_is_short() {
+    let simulation = Simulation::start(0.0);
+    let count = simulation.indexes.iter_partitions().filter(|(_, it)| it.nodes.len() == 1).count();
+    assert!(count == 0, "{count} partitions have one copy");
+}
+
 #[test]
 fn a_pause_in_the_queries_removes_no_copy_of_a_hot_partition() {
     let mut simulation = Simulation::start(0.0);

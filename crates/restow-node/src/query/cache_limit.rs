@@ -24,8 +24,9 @@ const RELEASE_DELAY: Duration = Duration::from_secs(5);
 const PURGE_HEADROOM_BYTES: u64 = 128 << 20;
 /// Purging lowers the resident size that caused it, so it goes on for this long.
 const PURGE_DURATION: Duration = Duration::from_secs(10);
-/// The rest of the limit is for what grows between two checks.
+/// The rest of the limit, but at least this many bytes, is for what grows between two checks, as when a rebuild starts.
 const TARGET_SHARE: f64 = 0.85;
+const MIN_HEADROOM_BYTES: u64 = 64 << 20;
 /// The caches keep a tenth of their capacity, without which every page would parse its blocks again.
 const MIN_CAPACITY_DIVISOR: u64 = 10;
 /// A node uses huge pages once its caches have this size, which shows that it serves queries.
@@ -37,7 +38,8 @@ pub(super) async fn limit_caches(memory: MemoryLimit, cache: Arc<BlockCache>) {
     let full_capacities = [MemoryUse::MetadataCache, MemoryUse::ChunkCache].map(|it| memory.get_share(it));
     let mut current_capacities = full_capacities;
     let mut min_resident_bytes = u64::MAX;
-    let target_bytes = (memory.get_bytes() as f64 * TARGET_SHARE) as u64;
+    let target_bytes =
+        ((memory.get_bytes() as f64 * TARGET_SHARE) as u64).min(memory.get_bytes() - MIN_HEADROOM_BYTES);
     let purge_threshold_bytes = target_bytes.min(memory.get_bytes().saturating_sub(PURGE_HEADROOM_BYTES));
     let mut growth_time = None;
     let mut purge_end_time = None;
