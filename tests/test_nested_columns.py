@@ -250,6 +250,33 @@ def test_array_functions_give_the_same_results_in_a_scan_and_in_the_client(
     assert_same_values(grouped.to_arrow(), projected.to_arrow(), type_name, is_ordered=True)
 
 
+@pytest.mark.parametrize("type_name", ELEMENTS)
+def test_subscripts_give_the_same_elements_in_a_scan_and_in_the_client(client, table_name, type_name):
+    element_type, values = ELEMENTS[type_name]
+    generator = random.Random(1)
+    # The second append repeats one array, so its chunk has a dictionary in place of chunks of elements.
+    lengths = [generator.choice([None, 0, 1, 2, 3, 9, 70]) for _ in range(900)]
+    lists = [None if length is None else generator.choices([*values, None], k=length) for length in lengths]
+    lists += [values * 9] * 300
+    rows = pa.table({"n": range(len(lists)), "a": pa.array(lists, pa.list_(element_type))})
+    for part in [rows[:900], rows[900:]]:
+        client.append(table_name, part, create=True)
+    outputs = [
+        "a[3]",
+        "a[2:3][-1], a[4:2][1], array_length(a[3:9999999999]), array_length(a[-3:2]), array_max(a[1:9:2])",
+        "a[-70], a[-1], a[0], a[71]",
+        "CASE WHEN array_length(a) > 2 THEN a[2] ELSE a[-1] END",
+        "a[nullif(n % 13 - 6, 5)], a[n * 1000000000000], a[-9223372036854775807 + n]",
+    ]
+    for output, condition in product(outputs, ["true", "n % 5 <> 1", "n % 97 = 1", "a[2] IS NOT NULL"]):
+        # A scan evaluates the keys of a grouping, and the client evaluates a projection.
+        grouped, projected = (
+            client.sql(f"SELECT n, {output} FROM {table_name} WHERE {condition} {grouping} ORDER BY n")
+            for grouping in ["GROUP BY ALL", ""]
+        )
+        assert_same_values(grouped.to_arrow(), projected.to_arrow(), output, is_ordered=True)
+
+
 @pytest.mark.parametrize("condition", ["true", "n % 3 <> 1", "n % 97 = 1"])
 @pytest.mark.parametrize(
     "query",

@@ -44,6 +44,6 @@ pub use index::{
 pub use row_digest::{RowDigest, RowHasher};
 pub use source::{BlockSource, BlockStore, MemoryBlockStore, ResidentBlockStore, read_verified_ranges};
 pub use values::{
-    MAX_BOUND_BYTES, ValueRange, ValueSet, build_array, compute_statistics, find_key_bounds, find_min_max,
-    get_array_value, sort_strings,
+    ArrayPart, MAX_BOUND_BYTES, ValueRange, ValueSet, build_array, compute_statistics, find_key_bounds,
+    find_min_max, get_array_value, select_elements, sort_strings,
 };

@@ -3,9 +3,11 @@
 
 use std::ops::Range;
 
-use arrow::array::{ArrayRef, AsArray, Int64Array, ListArray, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, Int64Type};
-use restow_format::{Bitmask, ColumnBuilder, ColumnReader, DataBlockReader, DeletedRows, DictionaryChunk};
+use restow_format::{
+    ArrayPart, Bitmask, ColumnBuilder, ColumnReader, DataBlockReader, DeletedRows, DictionaryChunk,
+};
 use restow_types::{Column, ColumnId, ColumnType, Error, Result};
 use smallvec::SmallVec;
 
@@ -168,10 +170,7 @@ impl<'a> BlockColumns<'a> {
         let mut builder = ColumnBuilder::new(&self.columns[test.slot].column_type);
         self.append_values(test.slot, zone, &mut builder)?;
         let values = builder.take_array();
-        let mut matches = test.set.filter_array(&values)?;
-        if let Some(nulls) = values.nulls().filter(|_| test.matches_null) {
-            matches = &matches | &!nulls.inner();
-        }
+        let matches = test.filter_array(&values)?;
         let mut rows =
             zone.get_selection().cloned().unwrap_or_else(|| Bitmask::new_filled(values.len(), true));
         rows.deposit_bits(&Bitmask::from_buffer(&matches), 0);
@@ -179,13 +178,13 @@ impl<'a> BlockColumns<'a> {
     }
 
     pub fn deselect_rows(&self, deleted_rows: &DeletedRows, zone: &mut Zone) -> Result<()> {
-        match self.find_first_consecutive_id(zone) {
-            Some(row_id) => {
-                zone.retain_rows(deleted_rows.mark_live_range(row_id as u64, zone.positions.len()))
-            }
-            None => {
-                _ = zone.retain_selected_rows(&deleted_rows.mark_live_rows(&self.decode_row_ids(zone)?), 0)
-            }
+        if let Some(row_id) = self.find_first_consecutive_id(zone) {
+            zone.retain_rows(deleted_rows.mark_live_range(row_id as u64, zone.positions.len()));
+            return Ok(());
+        }
+        let live_rows = deleted_rows.mark_live_rows(self.row_id_base, &self.decode_row_offsets(zone)?);
+        if live_rows.count_set_bits() < zone.get_selected_count() {
+            zone.retain_selected_rows(&live_rows, 0);
         }
         Ok(())
     }
@@ -201,15 +200,20 @@ impl<'a> BlockColumns<'a> {
         if let Some(first_row_id) = self.find_first_consecutive_id(zone) {
             return Ok(zone.map_selected_rows(|row| first_row_id + row as i64));
         }
-        let mut offsets = ColumnBuilder::new(&ColumnType::Int64);
-        self.append_values(ROW_ID_SLOT, zone, &mut offsets)?;
-        let offsets = offsets.take_array();
-        Ok(offsets
-            .as_primitive::<Int64Type>()
-            .values()
-            .iter()
-            .map(|offset| offset + self.row_id_base)
-            .collect())
+        let mut row_ids = self.decode_row_offsets(zone)?;
+        row_ids.iter_mut().for_each(|offset| *offset += self.row_id_base);
+        Ok(row_ids)
+    }
+
+    /// Returns the stored values of `_row_id` in the selected rows.
+    fn decode_row_offsets(&self, zone: &Zone) -> Result<Vec<i64>> {
+        if let Some(reader) = self.find_reader(ROW_ID_SLOT) {
+            return reader.get_chunk(zone.index)?.decode_integers(zone.get_selection());
+        }
+        let row_ids =
+            self.find_array(ROW_ID_SLOT, zone).expect("the columns of an array target include _row_id");
+        let row_ids = &row_ids.as_primitive::<Int64Type>().values()[zone.positions.clone()];
+        Ok(zone.map_selected_rows(|row| row_ids[row]))
     }
 
     pub fn get_column_type(&self, slot: Slot) -> &ColumnType {
@@ -227,15 +231,16 @@ impl<'a> BlockColumns<'a> {
         }
     }
 
-    /// Returns the selected rows of an array column, if the chunk stores their elements apart.
-    pub fn decode_lists(
+    /// Returns the selected rows of an array column or their `parts`, if the chunk stores their elements apart.
+    pub fn decode_arrays(
         &self,
         slot: Slot,
         zone: &Zone,
         element_type: &DataType,
-    ) -> Result<Option<ListArray>> {
+        parts: Option<&[ArrayPart]>,
+    ) -> Result<Option<ArrayRef>> {
         let Some(reader) = self.find_reader(slot) else { return Ok(None) };
-        reader.get_chunk(zone.index)?.decode_lists(zone.get_selection(), element_type)
+        reader.get_chunk(zone.index)?.decode_arrays(zone.get_selection(), element_type, parts)
     }
 
     /// Returns the codes of the selected rows, if the chunk has a dictionary that is worth decoding.

@@ -11,7 +11,7 @@ use restow_types::{ContentHash, Result};
 
 use crate::CompiledScan;
 use crate::block_columns::BlockColumns;
-use crate::columns::{ROW_ID_SLOT, Slot};
+use crate::columns::{ColumnList, ROW_ID_SLOT, Slot};
 use crate::expression::evaluate::Evaluator;
 use crate::filter_cache::{EmptyZones, FilterCache, MIN_CACHED_ZONE_COUNT};
 use crate::index_lookup::IndexedRows;
@@ -56,6 +56,10 @@ impl<'a> BlockScan<'a> {
         self.filter_cache = None;
     }
 
+    fn get_read_columns(&self) -> &'a ColumnList {
+        self.scan.get_block_columns(self.deleted_rows.is_some())
+    }
+
     fn is_indexed_test(&self, predicate: &Predicate) -> bool {
         self.indexed_rows
             .zip(predicate.as_test())
@@ -94,7 +98,7 @@ impl<'a> BlockScan<'a> {
             return Ok(None);
         }
         if let Some(reader) = self.columns.get_reader() {
-            reader.load_chunk_locations(&self.scan.read_columns)?;
+            reader.load_chunk_locations(&self.get_read_columns().ids)?;
         }
         if page.row_index.is_some() {
             return self.scan_zones_in_slices(zones, start_position, page);
@@ -125,7 +129,7 @@ impl<'a> BlockScan<'a> {
         if scan.get_prunable_top_k().is_none() && self.columns.get_zone_count() > 1 {
             let is_output_likely = zones.len() <= MAX_SPECULATIVE_ZONES || scan.filter_columns.is_empty();
             self.columns.plan_read_ahead(
-                if is_output_likely { &scan.read_columns } else { &scan.filter_columns },
+                if is_output_likely { &self.get_read_columns().ids } else { &scan.filter_columns },
                 zones,
             );
         }
@@ -200,14 +204,14 @@ impl<'a> BlockScan<'a> {
         let zone_count = zones.len();
         if zone_count <= MAX_SPECULATIVE_ZONES && page.selectivity.is_match_likely() {
             let indexes = ZoneIndexes::from_iter(zones.iter().map(|zone| zone.index));
-            self.columns.take_cached_chunks(&self.scan.read_slots, &indexes)?;
+            self.columns.take_cached_chunks(&self.get_read_columns().slots, &indexes)?;
         }
         let start_time = Instant::now();
         // A bound soon rejects nearly every row, so it goes first.
         if let Some(bound) = &bound {
             self.apply_predicate(bound, &mut zones, None)?;
         }
-        self.apply_predicates(&mut zones, &mut page.selectivity)?;
+        let masked_zones = self.apply_predicates(&mut zones, &mut page.selectivity)?;
         page.selectivity.record_zones(zone_count, zones.len());
         // The next page would repeat the predicates for the zones that this one leaves.
         let filter_end_time = Instant::now();
@@ -217,12 +221,11 @@ impl<'a> BlockScan<'a> {
             end = self.apply_residual(&mut zones, page)?.unwrap_or(end);
         }
         // A top-k bound, a row count limit or a deletion may have rejected rows that the filter itself matches.
-        let is_filter_alone = bound.is_none()
-            && self.deleted_rows.is_none()
-            && self.predicates.len() == self.scan.predicates.len();
+        let is_filter_alone = bound.is_none() && self.predicates.len() == self.scan.predicates.len();
         if let Some(empty_zones) = empty_zones.filter(|_| is_filter_alone) {
             let mut matching = zones.iter().map(|zone| zone.index).peekable();
-            let is_empty = |zone: &&usize| matching.next_if_eq(*zone).is_none();
+            let is_empty =
+                |zone: &&usize| matching.next_if_eq(*zone).is_none() && !masked_zones.contains(zone);
             zone_list[start..end].iter().filter(is_empty).for_each(|zone| empty_zones.insert(*zone));
         }
         end = self.output_zones(&zones, page)?.unwrap_or(end);
@@ -239,15 +242,27 @@ impl<'a> BlockScan<'a> {
     }
 
     /// Deselects the deleted rows too, so no residual conjunct sees them. Removes the zones in which no row remains.
-    pub fn apply_predicates(&mut self, zones: &mut Vec<Zone>, selectivity: &mut Selectivity) -> Result<()> {
+    /// Returns the zones in which a deleted row has passed the predicates.
+    pub fn apply_predicates(
+        &mut self,
+        zones: &mut Vec<Zone>,
+        selectivity: &mut Selectivity,
+    ) -> Result<ZoneIndexes> {
         selectivity.sort_predicates(&mut self.predicates, &self.scan.columns);
         (0..self.predicates.len())
             .try_for_each(|index| self.apply_predicate(self.predicates[index], zones, Some(selectivity)))?;
-        let Some(deleted_rows) = self.deleted_rows else { return Ok(()) };
+        let mut masked_zones = ZoneIndexes::new();
+        let Some(deleted_rows) = self.deleted_rows else { return Ok(masked_zones) };
         self.load_chunks(&[ROW_ID_SLOT], zones)?;
-        zones.iter_mut().try_for_each(|zone| self.columns.deselect_rows(deleted_rows, zone))?;
+        for index in 0..zones.len() {
+            zones.get(index + 1).inspect(|next| self.prefetch_selection(&[ROW_ID_SLOT], next));
+            let zone = &mut zones[index];
+            let selected_count = zone.get_selected_count();
+            self.columns.deselect_rows(deleted_rows, zone)?;
+            masked_zones.extend((zone.get_selected_count() < selected_count).then_some(zone.index));
+        }
         zones.retain(|zone| zone.get_selected_count() > 0);
-        Ok(())
+        Ok(masked_zones)
     }
 
     fn apply_predicate(

@@ -73,6 +73,20 @@ impl<'a> SlotTable<'a> {
     }
 }
 
+/// Some columns, in order of their slots.
+pub(crate) struct ColumnList {
+    pub slots: Vec<Slot>,
+    pub ids: Vec<ColumnId>,
+}
+
+impl ColumnList {
+    /// `columns` is indexed by slot.
+    pub fn new(slots: Vec<Slot>, columns: &[Column]) -> Self {
+        let slots = deduplicate_slots(slots);
+        Self { ids: slots.iter().map(|slot| columns[*slot].id).collect(), slots }
+    }
+}
+
 /// The decoded values of some rows of one zone.
 pub(crate) struct DecodedRows {
     pub row_count: usize,

@@ -9,7 +9,7 @@ use restow_sandbox::Program;
 use restow_scheduler::estimate_thread_cpu_time;
 use restow_types::{Column, ColumnId, ContainerId, Result, Statistics};
 
-use crate::columns::{ROW_ID_SLOT, Slot, SlotTable, deduplicate_slots};
+use crate::columns::{ColumnList, ROW_ID_SLOT, Slot, SlotTable, deduplicate_slots};
 use crate::expression::compile::{Compiler, Node, Stage, check_limit};
 use crate::expression::function::NODE_WORK_LIMIT;
 use crate::filter_cache::FilterIdentity;
@@ -45,9 +45,10 @@ pub struct CompiledScan {
     pub(crate) filter_columns: Vec<ColumnId>,
     pub(crate) residual_slots: Vec<Slot>,
     pub(crate) output_slots: Vec<Slot>,
-    /// The columns of the filter and the output.
-    pub(crate) read_columns: Vec<ColumnId>,
-    pub(crate) read_slots: Vec<Slot>,
+    /// Those of the filter and the output.
+    pub(crate) read_columns: ColumnList,
+    /// The same and `_row_id`.
+    read_columns_with_row_id: ColumnList,
     /// A block can match only if its bounds overlap each of these ranges.
     pub(crate) key_ranges: Vec<(ColumnId, KeyRange)>,
     /// Whether `key_ranges` exclude every block that `predicates` would.
@@ -103,7 +104,7 @@ impl CompiledScan {
         residual.iter().for_each(|conjunct| conjunct.collect_slots(&mut residual_slots));
         let output_slots = output.list_slots();
         let filter_slots = deduplicate_slots([&predicate_slots[..], &residual_slots].concat());
-        let read_slots = deduplicate_slots([&filter_slots[..], &output_slots].concat());
+        let read_slots = [&filter_slots[..], &output_slots].concat();
         let tests =
             || predicates.iter().filter_map(Predicate::as_test).filter(|test| test.slot != ROW_ID_SLOT);
         let mut indexable_tests: Vec<_> = tests().cloned().map(IndexableTest::new).collect();
@@ -120,8 +121,8 @@ impl CompiledScan {
             filter_columns: filter_slots.into_iter().map(|slot| columns[slot].id).collect(),
             residual_slots: deduplicate_slots(residual_slots),
             output_slots,
-            read_columns: read_slots.iter().map(|slot| columns[*slot].id).collect(),
-            read_slots,
+            read_columns_with_row_id: ColumnList::new([&read_slots[..], &[ROW_ID_SLOT]].concat(), &columns),
+            read_columns: ColumnList::new(read_slots, &columns),
             key_ranges: tests().filter_map(|test| Some((test.column, KeyRange::from_test(test)?))).collect(),
             are_key_ranges_sufficient: predicates
                 .iter()
@@ -226,6 +227,11 @@ impl CompiledScan {
         let top_k = self.get_prunable_top_k()?;
         let bounds = RowSetBounds::for_container(container, statistics);
         Some(bounds.visit_column(top_k.get_first_column(), |statistics| top_k.rank_statistics(statistics)))
+    }
+
+    /// Returns the columns that the scan of a block reads.
+    pub(crate) fn get_block_columns(&self, has_deleted_rows: bool) -> &ColumnList {
+        if has_deleted_rows { &self.read_columns_with_row_id } else { &self.read_columns }
     }
 
     pub(crate) fn get_prunable_top_k(&self) -> Option<&TopKPlan> {

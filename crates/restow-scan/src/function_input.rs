@@ -1,13 +1,12 @@
-//! Decodes a column that functions read into the form that is cheapest for them: lists, or codes into a dictionary.
+//! Decodes a column that functions read into the form that is cheapest for them: lists, parts of lists, or codes into a
+//! dictionary.
 
 use std::sync::Arc;
 
-use arrow::array::{
-    Array, ArrayRef, AsArray, DictionaryArray, ListArray, StringArray, UInt32Array, new_null_array,
-};
+use arrow::array::{Array, ArrayRef, AsArray, DictionaryArray, StringArray, UInt32Array, new_null_array};
 use arrow::compute::{cast, concat, take};
-use arrow::datatypes::{DataType, Field, UInt32Type};
-use restow_format::{ColumnBuilder, DictionaryChunk, collect_mapped};
+use arrow::datatypes::{DataType, UInt32Type};
+use restow_format::{ArrayPart, ColumnBuilder, DictionaryChunk, collect_mapped};
 use restow_types::{Column, LogicalType, Result};
 
 use crate::ArrayUse;
@@ -18,6 +17,8 @@ use crate::zone::Zone;
 
 /// A function is evaluated on a dictionary once that has served this many rows for each of its entries.
 const MIN_ROWS_PER_ENTRY: usize = 2;
+/// Each part takes a pass over the chunks of elements, so for more the whole arrays are decoded.
+const MAX_ARRAY_PART_COUNT: usize = 8;
 
 /// How some expressions read their columns.
 #[derive(Clone, Default)]
@@ -26,8 +27,10 @@ pub(crate) struct SlotUses {
     function_slots: Vec<Slot>,
     /// Of the columns that are read other than as an array.
     stored_slots: Vec<Slot>,
-    /// Of the arrays of which more than the length is read.
+    /// Of the arrays that are read whole.
     element_slots: Vec<Slot>,
+    /// Without duplicates.
+    array_parts: Vec<(Slot, ArrayPart)>,
 }
 
 impl SlotUses {
@@ -39,7 +42,12 @@ impl SlotUses {
 
     pub fn add_array(&mut self, slot: Slot, array_use: ArrayUse) {
         self.function_slots.push(slot);
-        self.element_slots.extend((array_use == ArrayUse::Elements).then_some(slot));
+        let ArrayUse::Parts(parts) = array_use else { return self.element_slots.push(slot) };
+        for part in parts {
+            if !self.array_parts.contains(&(slot, part)) {
+                self.array_parts.push((slot, part));
+            }
+        }
     }
 
     fn add_expression(&mut self, node: &Node) {
@@ -75,9 +83,12 @@ impl SlotUses {
             }
             _ => None,
         };
+        let array_parts = Vec::from_iter(self.array_parts.iter().filter(|it| it.0 == slot).map(|it| it.1));
+        let reads_parts =
+            !self.element_slots.contains(&slot) && (1..=MAX_ARRAY_PART_COUNT).contains(&array_parts.len());
         (self.function_slots.contains(&slot) && column.column_type.has_bytes()).then(|| FunctionInput {
             element_type: element_type.map(|element_type| element_type.to_arrow()),
-            has_elements: self.element_slots.contains(&slot),
+            array_parts: reads_parts.then_some(array_parts),
             parts: Vec::new(),
             part_bytes: 0,
             builder: ColumnBuilder::new(&column.column_type),
@@ -90,7 +101,8 @@ impl SlotUses {
 /// Consecutive rows.
 enum Part {
     Stored(ArrayRef),
-    Lists(ListArray),
+    /// Lists, or a struct of their parts.
+    Arrays(ArrayRef),
     Codes(DictionaryChunk),
 }
 
@@ -105,8 +117,8 @@ struct BatchDictionary {
 pub(crate) struct FunctionInput {
     /// Set if the column is read only as an array.
     element_type: Option<DataType>,
-    /// False if only the lengths of the arrays are read.
-    has_elements: bool,
+    /// `None` if the arrays are read whole.
+    array_parts: Option<Vec<ArrayPart>>,
     parts: Vec<Part>,
     /// About the size of the stored values of `parts`.
     part_bytes: usize,
@@ -122,11 +134,11 @@ impl FunctionInput {
     }
 
     pub fn append_zone(&mut self, columns: &BlockColumns, slot: Slot, zone: &Zone) -> Result<()> {
-        let lists = self.element_type.as_ref().map(|it| if self.has_elements { it } else { &DataType::Null });
-        let lists = lists.map(|element_type| columns.decode_lists(slot, zone, element_type)).transpose()?;
-        let part = if let Some(lists) = lists.flatten() {
-            self.part_bytes += measure_lists(&lists);
-            Part::Lists(lists)
+        let decode_arrays = |it| columns.decode_arrays(slot, zone, it, self.array_parts.as_deref());
+        let part = if let Some(arrays) = self.element_type.as_ref().map(decode_arrays).transpose()?.flatten()
+        {
+            self.part_bytes += measure_arrays(&arrays);
+            Part::Arrays(arrays)
         } else if let Some(chunk) = columns.decode_dictionary(slot, zone)? {
             self.part_bytes += measure_rows(&chunk);
             Part::Codes(chunk)
@@ -146,7 +158,7 @@ impl FunctionInput {
         }
     }
 
-    /// Empties the input, and returns its rows as stored values, as lists, or as a dictionary of stored values.
+    /// Empties the input, and returns its rows as stored values, a dictionary of those, lists, or parts of lists.
     pub fn take_array(&mut self) -> Result<ArrayRef> {
         if self.parts.is_empty() {
             self.has_built_rows = false;
@@ -158,31 +170,28 @@ impl FunctionInput {
         if let Some(array) = self.combine_codes(&parts)? {
             return Ok(array);
         }
-        if let [Part::Lists(lists)] = &parts[..] {
-            return Ok(Arc::new(lists.clone()));
+        if let [Part::Arrays(arrays)] = &parts[..] {
+            return Ok(arrays.clone());
         }
-        let has_lists = parts.iter().any(|part| matches!(part, Part::Lists(_)));
+        let has_arrays = parts.iter().any(|part| matches!(part, Part::Arrays(_)));
         let decode_part = |part| {
-            let stored = match part {
-                Part::Lists(lists) => return expand_codes(&(Arc::new(lists) as ArrayRef)),
-                Part::Stored(stored) => stored,
-                Part::Codes(chunk) => chunk.decode_values()?,
+            let stored = match (part, &self.array_parts) {
+                (Part::Arrays(lists), None) => return expand_codes(&lists),
+                (Part::Arrays(columns), Some(array_parts)) => {
+                    let get_column = |part: ArrayPart| &columns.as_struct()[part.get_name().as_str()];
+                    return ArrayPart::combine_columns(array_parts, |part| expand_codes(get_column(part)));
+                }
+                (Part::Stored(stored), _) => stored,
+                (Part::Codes(chunk), _) => chunk.decode_values()?,
             };
-            let Some(element_type) = self.element_type.as_ref().filter(|_| has_lists) else {
+            let Some(element_type) = self.element_type.as_ref().filter(|_| has_arrays) else {
                 return Ok(stored);
             };
             let lists = restow_nested::decode_arrays(stored.as_binary(), element_type)?;
-            if self.has_elements {
-                return Ok(Arc::new(lists));
+            match &self.array_parts {
+                Some(parts) => ArrayPart::combine_columns(parts, |part| part.extract_column(&lists)),
+                None => Ok(Arc::new(lists) as ArrayRef),
             }
-            let (_, offsets, elements, nulls) = lists.into_parts();
-            let field = Field::new_list_field(DataType::Null, true).into();
-            Ok(Arc::new(ListArray::try_new(
-                field,
-                offsets,
-                new_null_array(&DataType::Null, elements.len()),
-                nulls,
-            )?))
         };
         let arrays = parts.into_iter().map(decode_part).collect::<Result<Vec<ArrayRef>>>()?;
         Ok(concat(&Vec::from_iter(arrays.iter().map(AsRef::as_ref)))?)
@@ -222,11 +231,17 @@ impl FunctionInput {
     }
 }
 
-/// Returns about the size of `lists` without a dictionary.
-fn measure_lists(lists: &ListArray) -> usize {
-    let entries = lists.values().as_dictionary_opt::<UInt32Type>().map(|it| it.values().as_string::<i32>());
-    let max_length = entries.and_then(|entries| entries.offsets().lengths().max());
-    lists.get_buffer_memory_size() + max_length.unwrap_or(0) * lists.values().len()
+/// Returns about the size of lists, or of a struct of their parts, without a dictionary.
+fn measure_arrays(arrays: &ArrayRef) -> usize {
+    let measure_strings = |elements: &ArrayRef| {
+        let entries = elements.as_dictionary_opt::<UInt32Type>().map(|it| it.values().as_string::<i32>());
+        entries.and_then(|entries| entries.offsets().lengths().max()).unwrap_or(0) * elements.len()
+    };
+    let string_bytes = match arrays.as_list_opt::<i32>() {
+        Some(lists) => measure_strings(lists.values()),
+        None => arrays.as_struct().columns().iter().map(measure_strings).sum(),
+    };
+    arrays.get_buffer_memory_size() + string_bytes
 }
 
 /// Returns the codes of a dictionary of strings in the form that a chunk has, if it has few entries.

@@ -7,7 +7,9 @@ use std::ops::Bound::Unbounded;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use arrow::array::ArrayRef;
 use arrow::array::AsArray;
+use arrow::buffer::BooleanBuffer;
 use restow_format::{Bitmask, ValueSet};
 use restow_types::{
     Column, ColumnId, ColumnStatistics, ColumnType, ContainerId, DataBlockInfo, Result, Statistics, Value,
@@ -85,6 +87,15 @@ pub(crate) fn create_row_id_statistics(row_ids: RangeInclusive<i64>) -> ColumnSt
 }
 
 impl ColumnTest {
+    /// Returns the rows of `values` that pass.
+    pub fn filter_array(&self, values: &ArrayRef) -> Result<BooleanBuffer> {
+        let matches = self.set.filter_array(values)?;
+        Ok(match values.nulls().filter(|_| self.matches_null) {
+            Some(nulls) => &matches | &!nulls.inner(),
+            None => matches,
+        })
+    }
+
     pub fn may_match(&self, statistics: &ColumnStatistics) -> bool {
         (self.matches_null && statistics.null_count > 0) || self.set.overlaps_bounds(statistics)
     }

@@ -20,7 +20,7 @@ impl CompiledScan {
 
     pub fn describe_query(&self) -> QueryShape {
         let tests = self.iter_prunable_tests().take(MAX_TEST_COUNT).map(describe_test).collect();
-        let mut columns = self.read_columns.clone();
+        let mut columns = self.read_columns.ids.clone();
         columns.retain(|column| *column != ColumnId::ROW_ID);
         columns.sort_unstable();
         let range_counts = self.iter_prunable_tests().map(|test| test.set.get_ranges().len() as u32);
@@ -50,7 +50,7 @@ impl CompiledScan {
 
     /// Returns the columns of the filter and the output.
     pub fn get_read_columns(&self) -> &[ColumnId] {
-        &self.read_columns
+        &self.read_columns.ids
     }
 
     /// Returns true if the filter has more than tests of columns against constants.

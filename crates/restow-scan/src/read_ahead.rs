@@ -42,8 +42,9 @@ impl CompiledScan {
             let predicates = self.predicates.iter().chain(&keys).collect();
             let zones = BlockScan::new(self, columns, predicates, None, None).list_zones()?;
             if (1..=MAX_ZONE_COUNT).contains(&zones.len()) {
-                reader.load_chunk_locations(&self.read_columns)?;
-                reader.prefetch_columns(&self.read_columns, &zones);
+                let columns = &self.get_block_columns(target.deleted_rows.may_overlap(0..u64::MAX)).ids;
+                reader.load_chunk_locations(columns)?;
+                reader.prefetch_columns(columns, &zones);
             }
         }
         Ok(())

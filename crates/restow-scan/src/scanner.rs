@@ -352,7 +352,7 @@ impl StepScan<'_> {
             && let Ok(reader) = self.cache.blocks.open_data_block(self.target.store, block)
         {
             let columns =
-                if scan.filter_columns.is_empty() { &scan.read_columns } else { &scan.filter_columns };
+                if scan.filter_columns.is_empty() { &scan.read_columns.ids } else { &scan.filter_columns };
             let zones: Vec<usize> = (0..reader.get_zone_count()).collect();
             if reader.load_columns(columns).is_ok() {
                 reader.prefetch_columns(columns, &zones);
@@ -407,7 +407,8 @@ impl StepScan<'_> {
                 &opened_reader
             }
         };
-        reader.prefetch_directories(&scan.read_columns, &scan.filter_columns);
+        reader
+            .prefetch_directories(&scan.get_block_columns(deleted_rows.is_some()).ids, &scan.filter_columns);
         let row_id_base = first_row_id + data.row_offset_base as i64;
         let filter_cache =
             page.options.use_filter_cache.then_some((&self.cache.filters, block.fingerprint.hash));

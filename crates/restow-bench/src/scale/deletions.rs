@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use restow_client::{SqlOptions, StatementCommit};
 use restow_types::{Error, Result};
 use tokio::time::sleep_until;
@@ -13,6 +14,7 @@ use crate::load_generator::iter_fixed_offsets;
 use crate::workload::Query;
 
 const PLAN_STEP_SUFFIX: &str = "/deletion-plan";
+const MAX_CONCURRENT_LOOKUP_COUNT: usize = 64;
 
 /// One `DELETE`, and a lookup of its first shipment that another client started when it was acknowledged.
 pub(super) struct DeletionOutcome {
@@ -41,26 +43,24 @@ impl Generator {
 
     /// A table's changes wait for each other, so these are sent in turn. Latency counts from the scheduled time.
     pub(super) async fn run_deletions(&self, ids: &[i64], start: Instant) -> Result<Vec<DeletionOutcome>> {
-        let mut outcomes = Vec::new();
-        let offsets = iter_fixed_offsets(self.options.delete_rate, Duration::MAX);
-        for (shipment_ids, offset) in ids.chunks(self.options.delete_shipments).zip(offsets) {
-            let shipment_id = shipment_ids[0];
+        let delete = async |(shipment_ids, offset): (Vec<i64>, Duration)| {
             let send_time = start + offset;
             sleep_until(send_time.into()).await;
-            let version = self.delete_shipments(shipment_ids, Some(format!("delete-{shipment_id}"))).await?;
-            let deletion = Sample { latency: send_time.elapsed(), ..Sample::default() };
+            let version =
+                self.delete_shipments(&shipment_ids, Some(format!("delete-{}", shipment_ids[0]))).await?;
             self.harness.acknowledge_version(version);
-            let query = Query::Lookup { shipment_id };
-            let lookup =
-                self.harness.run_query(&*self.system, query, Instant::now(), self.options.query_timeout);
-            outcomes.push(DeletionOutcome {
-                shipment_ids: shipment_ids.to_vec(),
-                version,
-                deletion,
-                lookup: lookup.await,
-            });
-        }
-        Ok(outcomes)
+            let deletion = Sample { latency: send_time.elapsed(), ..Sample::default() };
+            // The next deletion does not wait for this.
+            Ok(async move {
+                let query = Query::Lookup { shipment_id: shipment_ids[0] };
+                let lookup =
+                    self.harness.run_query(&*self.system, query, Instant::now(), self.options.query_timeout);
+                Ok(DeletionOutcome { shipment_ids, version, deletion, lookup: lookup.await })
+            })
+        };
+        let offsets = iter_fixed_offsets(self.options.delete_rate, Duration::MAX);
+        let deletions = Vec::from_iter(ids.chunks(self.options.delete_shipments).map(Vec::from).zip(offsets));
+        stream::iter(deletions).then(delete).try_buffered(MAX_CONCURRENT_LOOKUP_COUNT).try_collect().await
     }
 
     pub(super) async fn share_deletions(&self, step: &str, outcomes: &[DeletionOutcome]) -> Result<()> {

@@ -33,8 +33,7 @@ impl DeletedRows {
 
     /// Returns a value for each of `offsets`, true unless that offset plus `row_id_base` is deleted.
     pub fn create_live_filter(&self, offsets: &[i64], row_id_base: i64) -> BooleanArray {
-        let row_ids = Vec::from_iter(offsets.iter().map(|offset| row_id_base + offset));
-        BooleanArray::from(self.mark_live_rows(&row_ids).into_buffer())
+        BooleanArray::from(self.mark_live_rows(row_id_base, offsets).into_buffer())
     }
 
     /// Returns the live rows of `batch`, whose first column has their offsets.

@@ -9,21 +9,32 @@ use std::sync::Arc;
 use multiversion::multiversion;
 
 use super::RowIdBitmap;
-use super::paged_rows::{PagedRows, WORD_BITS, hash_to_index};
+use super::paged_rows::{HASH_MULTIPLIER, PagedRows, RowGroup, WORD_BITS};
 use crate::Bitmask;
 
 /// Each change copies the list, and moving the list into the pages copies each page that it touches.
 const MAX_RECENT_ROW_COUNT: usize = 1 << 15;
-/// One id in this many that the list lacks needs a search.
-const FILTER_BITS_PER_ROW: usize = 32;
+/// With these, under 1% of the ids that the list lacks need a search.
+const FILTER_BITS_PER_ROW: usize = 16;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Parts {
     paged: Arc<PagedRows>,
     /// Sorted. `paged` has none of them.
     recent: Vec<u64>,
-    /// Has the bit of the hash of each of `recent`. Its length is a power of two.
+    /// A Bloom filter of `recent`. Its length is a power of two.
     filter: Vec<u64>,
+}
+
+/// Returns the index of the word of `row_id` in a filter of `word_count` words, and its three bits in that word.
+#[inline(always)]
+fn locate_filter_bits(row_id: u64, word_count: usize) -> (usize, u64) {
+    let product = row_id.wrapping_mul(HASH_MULTIPLIER);
+    let hash = product ^ product >> 29;
+    let get_bit = |shift: u32| 1 << ((hash >> shift) % WORD_BITS);
+    // The minimum changes nothing, but removes the bounds check that would keep a loop from vectorizing.
+    let index = ((hash >> 48) as usize & (word_count - 1)).min(word_count - 1);
+    (index, get_bit(18) | get_bit(24) | get_bit(42))
 }
 
 impl Parts {
@@ -31,16 +42,16 @@ impl Parts {
         let mut filter =
             vec![0; (recent.len() * FILTER_BITS_PER_ROW).div_ceil(WORD_BITS as usize).next_power_of_two()];
         for row_id in &recent {
-            let bit = hash_to_index(*row_id, filter.len() * WORD_BITS as usize);
-            filter[bit / WORD_BITS as usize] |= 1 << (bit % WORD_BITS as usize);
+            let (index, bits) = locate_filter_bits(*row_id, filter.len());
+            filter[index] |= bits;
         }
         Self { paged, recent, filter }
     }
 
-    #[inline]
+    #[inline(always)]
     fn may_be_recent(&self, row_id: u64) -> bool {
-        let bit = hash_to_index(row_id, self.filter.len() * WORD_BITS as usize);
-        self.filter[bit / WORD_BITS as usize] >> (bit % WORD_BITS as usize) & 1 == 1
+        let (index, bits) = locate_filter_bits(row_id, self.filter.len());
+        self.filter[index] & bits == bits
     }
 
     #[inline]
@@ -56,18 +67,25 @@ impl Parts {
 
 #[allow(unsafe_code)]
 #[multiversion(targets = "simd")]
-fn mark_deleted_rows(parts: &Parts, row_ids: &[i64]) -> Vec<u64> {
-    let has_pages = parts.paged.may_overlap(0..u64::MAX);
-    let mut words = Vec::with_capacity(row_ids.len().div_ceil(WORD_BITS as usize));
-    for row_ids in row_ids.chunks(WORD_BITS as usize) {
-        let mut word = if has_pages { parts.paged.test_rows(row_ids) } else { 0 };
-        let mut candidates = 0_u64;
-        for (index, row_id) in row_ids.iter().enumerate().filter(|_| !parts.recent.is_empty()) {
-            candidates |= u64::from(parts.may_be_recent(*row_id as u64)) << index;
+fn mark_deleted_rows(parts: &Parts, base: i64, offsets: &[i64]) -> Vec<u64> {
+    assert!(!parts.filter.is_empty());
+    let mut words = Vec::with_capacity(offsets.len().div_ceil(WORD_BITS as usize));
+    for offsets in offsets.chunks(WORD_BITS as usize) {
+        let mut row_ids: RowGroup = [base.wrapping_add(offsets[offsets.len() - 1]) as u64; _];
+        for (row_id, offset) in row_ids.iter_mut().zip(offsets) {
+            *row_id = base.wrapping_add(*offset) as u64;
         }
+        let mut candidates = 0_u64;
+        if !parts.recent.is_empty() {
+            for (index, row_id) in row_ids.iter().enumerate() {
+                candidates |= u64::from(parts.may_be_recent(*row_id)) << index;
+            }
+            candidates &= u64::MAX >> (row_ids.len() - offsets.len());
+        }
+        let mut word = parts.paged.test_rows(&row_ids, offsets.len());
         while candidates != 0 {
             let index = candidates.trailing_zeros();
-            word |= u64::from(parts.is_recent(row_ids[index as usize] as u64)) << index;
+            word |= u64::from(parts.recent.binary_search(&row_ids[index as usize]).is_ok()) << index;
             candidates &= candidates - 1;
         }
         words.push(word);
@@ -142,10 +160,10 @@ impl DeletedRows {
         })
     }
 
-    /// Returns a bit for each of `row_ids`, set unless it is deleted.
-    pub fn mark_live_rows(&self, row_ids: &[i64]) -> Bitmask {
-        let Some(parts) = &self.parts else { return Bitmask::new_filled(row_ids.len(), true) };
-        let mut mask = Bitmask { words: mark_deleted_rows(parts, row_ids), length: row_ids.len() };
+    /// Returns a bit for each of `offsets`, set unless the row with the id `base + offset` is deleted.
+    pub fn mark_live_rows(&self, base: i64, offsets: &[i64]) -> Bitmask {
+        let Some(parts) = &self.parts else { return Bitmask::new_filled(offsets.len(), true) };
+        let mut mask = Bitmask { words: mark_deleted_rows(parts, base, offsets), length: offsets.len() };
         mask.invert_bits();
         mask
     }
@@ -237,7 +255,15 @@ mod tests {
             let range = draw_range(&mut random);
             let row_ids = Vec::from_iter(range.clone().map(|row_id| row_id as i64));
             let live_rows = Bitmask::from_values(&row_ids, |row_id| !expected.contains(row_id as u64));
-            assert_eq!(rows.mark_live_rows(&row_ids), live_rows);
+            assert_eq!(rows.mark_live_rows(0, &row_ids), live_rows);
+            // Runs of every length up to a word and beyond, in no order.
+            let draw_run =
+                |length| Vec::from_iter(draw_range(&mut random).take(length).map(|it| it as i64 - 7));
+            let offsets =
+                Vec::from_iter((0..300).map(|index| 1 + index % 3 * (index % 41)).flat_map(draw_run));
+            let live_offsets =
+                Bitmask::from_values(&offsets, |offset| !expected.contains((offset + 7) as u64));
+            assert_eq!(rows.mark_live_rows(7, &offsets), live_offsets);
             assert_eq!(rows.mark_live_range(range.start, row_ids.len()), live_rows);
             let deleted_count = row_ids.len() - live_rows.count_set_bits();
             assert_eq!(rows.list_rows(range.clone()).len(), deleted_count as u64);

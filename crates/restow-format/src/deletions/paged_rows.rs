@@ -3,10 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::prefetch_value;
+use crate::encoding::prefetch_address;
 
 pub(super) const WORD_BITS: u64 = u64::BITS as u64;
 pub(super) const PAGE_ROWS: u64 = 1 << u16::BITS;
+pub(super) const HASH_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 const PAGE_WORDS: usize = (PAGE_ROWS / WORD_BITS) as usize;
 const LINE_LENGTH: usize = 32;
 /// A page with this many lines is a bitmap.
@@ -64,6 +65,10 @@ impl Page {
         Some(Self((0..line_count).map(fill_line).collect()))
     }
 
+    fn from_offset(offset: u16) -> Self {
+        Self(Arc::new([Line([offset; LINE_LENGTH])]))
+    }
+
     #[inline(always)]
     fn get_line_index(&self, offset: u16) -> usize {
         usize::from(offset) * self.0.len() / PAGE_ROWS as usize
@@ -116,18 +121,43 @@ impl Page {
         self.copy_words(0, &mut words);
         words
     }
+
+    #[inline(always)]
+    fn get_line(&self, offset: u16) -> &Line {
+        &self.0[self.get_line_index(offset)]
+    }
+
+    /// Returns a bit for each of up to 64 `offsets`. The loops have no branch, so their cache misses overlap.
+    #[inline(always)]
+    fn test_offsets(&self, offsets: &[u16]) -> u64 {
+        let mut word = 0;
+        if self.is_bitmap() {
+            for offset in offsets.iter().rev() {
+                let bits = self.get_line(*offset).0[usize::from(offset / u16::BITS as u16) % LINE_LENGTH];
+                word = word << 1 | u64::from(bits >> (offset % u16::BITS as u16) & 1);
+            }
+        } else {
+            for offset in offsets.iter().rev() {
+                let line = &self.get_line(*offset).0;
+                word =
+                    word << 1 | u64::from(line.iter().fold(false, |found, other| found | (other == offset)));
+            }
+        }
+        word
+    }
 }
 
-impl Line {
-    /// Without a branch, since a page's form is not predictable.
-    #[inline(always)]
-    fn contains_offset(&self, offset: u16, is_bitmap: bool) -> bool {
-        let has_bit =
-            self.0[usize::from(offset) / u16::BITS as usize % LINE_LENGTH] >> (offset % u16::BITS as u16) & 1
-                == 1;
-        let is_listed = self.0.iter().fold(false, |is_listed, other| is_listed | (*other == offset));
-        std::hint::select_unpredictable(is_bitmap, has_bit, is_listed)
-    }
+/// The ids whose results form one word. A loop of this fixed length vectorizes without a remainder.
+pub(super) type RowGroup = [u64; WORD_BITS as usize];
+
+/// Iterates over the runs of the first `length` ids of a group. `starts` has a bit for the first id of each.
+#[inline(always)]
+fn iter_runs(mut starts: u64, length: usize) -> impl Iterator<Item = Range<usize>> {
+    std::iter::from_fn(move || {
+        let start = (starts != 0).then_some(starts.trailing_zeros() as usize)?;
+        starts &= starts - 1;
+        Some(start..length.min(starts.trailing_zeros() as usize))
+    })
 }
 
 #[derive(Debug)]
@@ -147,8 +177,8 @@ impl Default for PagedRows {
 
 /// Returns an index below `length`, which is a power of two.
 #[inline(always)]
-pub(super) fn hash_to_index(number: u64, length: usize) -> usize {
-    (number.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(length.ilog2()) as usize) & (length - 1)
+fn hash_to_index(number: u64, length: usize) -> usize {
+    (number.wrapping_mul(HASH_MULTIPLIER).rotate_left(length.ilog2()) as usize) & (length - 1)
 }
 
 impl PagedRows {
@@ -179,28 +209,41 @@ impl PagedRows {
 
     #[inline]
     pub fn contains_row(&self, row_id: u64) -> bool {
-        let offset = row_id as u16;
-        let page = self.find_page(row_id / PAGE_ROWS);
-        page.is_some_and(|page| page.0[page.get_line_index(offset)].contains_offset(offset, page.is_bitmap()))
+        self.find_page(row_id / PAGE_ROWS).is_some_and(|page| page.test_offsets(&[row_id as u16]) == 1)
     }
 
-    /// Returns a bit for each of up to 64 `row_ids`. Each pass starts the loads of the next, so that the misses overlap.
+    /// Returns a bit for each of the first `length` of `row_ids`. The others repeat the last of those.
+    ///
+    /// A zone's rows are in order of time, so its ids form long runs within one page, and a run finds its page once.
+    /// Each pass starts the loads of the next, so that the misses of short runs overlap.
     #[inline(always)]
-    pub fn test_rows(&self, row_ids: &[i64]) -> u64 {
-        const EMPTY_BITMAP: (&Line, bool) = (&Line([0; LINE_LENGTH]), true);
-        for row_id in row_ids {
-            prefetch_value(&self.slots[hash_to_index(*row_id as u64 / PAGE_ROWS, self.slots.len())]);
+    pub fn test_rows(&self, row_ids: &RowGroup, length: usize) -> u64 {
+        if self.page_numbers.is_empty() {
+            return 0;
         }
-        let mut lines = [EMPTY_BITMAP; WORD_BITS as usize];
-        for (line, row_id) in lines.iter_mut().zip(row_ids) {
-            if let Some(page) = self.find_page(*row_id as u64 / PAGE_ROWS) {
-                *line = (&page.0[page.get_line_index(*row_id as u16)], page.is_bitmap());
-                prefetch_value(&line.0.0[0]);
-            }
+        let mut offsets = [0; WORD_BITS as usize];
+        for (offset, row_id) in offsets.iter_mut().zip(row_ids) {
+            *offset = *row_id as u16;
+        }
+        let mut previous_ids = [!row_ids[0]; WORD_BITS as usize];
+        previous_ids[1..].copy_from_slice(&row_ids[..row_ids.len() - 1]);
+        let mut starts = 0;
+        for (index, (row_id, previous_id)) in row_ids.iter().zip(&previous_ids).enumerate() {
+            starts |= u64::from(row_id ^ previous_id >= PAGE_ROWS) << index;
+        }
+        for run in iter_runs(starts, length) {
+            prefetch_address(&self.slots[hash_to_index(row_ids[run.start] / PAGE_ROWS, self.slots.len())]);
+        }
+        let mut pages = [None; WORD_BITS as usize];
+        for (page, run) in pages.iter_mut().zip(iter_runs(starts, length)) {
+            *page = self.find_page(row_ids[run.start] / PAGE_ROWS);
+            page.inspect(|page| prefetch_address(page.get_line(offsets[run.start])));
         }
         let mut word = 0;
-        for (index, ((line, is_bitmap), row_id)) in lines.into_iter().zip(row_ids).enumerate() {
-            word |= u64::from(line.contains_offset(*row_id as u16, is_bitmap)) << index;
+        for (page, run) in pages.iter().zip(iter_runs(starts, length)) {
+            if let Some(page) = page {
+                word |= page.test_offsets(&offsets[run.clone()]) << run.start;
+            }
         }
         word
     }
@@ -267,7 +310,8 @@ impl PagedRows {
             let mut page = earlier_pages.next_if(|(number, _)| *number == page_number).map(|(_, page)| page);
             let offsets = std::iter::from_fn(|| row_ids.next_if(|row_id| row_id / PAGE_ROWS == page_number));
             let mut offsets = offsets.map(|row_id| row_id as u16).peekable();
-            if let Some(page) = page.as_mut().filter(|_| is_added) {
+            if is_added && let Some(first_offset) = offsets.peek() {
+                let page = page.get_or_insert_with(|| Page::from_offset(*first_offset));
                 while offsets.next_if(|offset| page.insert_offset(*offset)).is_some() {}
             }
             if offsets.peek().is_some() {

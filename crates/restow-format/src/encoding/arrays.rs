@@ -9,22 +9,23 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryArray, DictionaryArray, ListArray, NullArray, UInt32Array, make_array,
+    Array, ArrayRef, AsArray, BinaryArray, DictionaryArray, ListArray, UInt32Array, make_array,
 };
 use arrow::buffer::{NullBuffer, OffsetBuffer};
-use arrow::compute::{concat, filter};
-use arrow::datatypes::{DataType, Field};
+use arrow::compute::{concat, filter, take};
+use arrow::datatypes::{DataType, Field, ToByteSlice};
 use restow_nested::{decode_arrays, encode_arrays};
 use restow_types::{ColumnType, Result};
 
+use super::bit_packing::PackedCodes;
 use super::cursor::{Cursor, report_malformed, write_unsigned};
 use super::sequence::{Sequence, SequencePlan};
 use super::string_list::{DecodedStrings, check_decoded_size};
 use super::validity::Validity;
 use super::vector_loops::{collect_mapped, extend_mapped, sum_lengths};
 use super::{Bitmask, ChunkEncoder, ChunkView, ColumnBuilder, DictionaryChunk, Selection};
-use crate::values::get_slot_size;
-use crate::{MAX_ZONE_DECODED_BYTES, MAX_ZONE_ROWS};
+use crate::values::{compute_lengths, get_slot_size, locate_elements, mark_located_elements};
+use crate::{ArrayPart, MAX_ZONE_DECODED_BYTES, MAX_ZONE_ROWS};
 
 /// None is `Binary`, so a chunk of elements never holds arrays.
 static ELEMENT_TYPES: [ColumnType; 7] = [
@@ -127,9 +128,9 @@ impl<'a> Arrays<'a> {
 
     /// Returns the offsets of the selected arrays, and their elements.
     fn decode_elements(&self, mask: Option<&Bitmask>) -> Result<(Vec<i32>, ArrayRef)> {
-        let mut builder = ColumnBuilder::new(self.element_type);
         let offsets = compute_offsets(&self.lengths);
         let Some(mask) = mask else {
+            let mut builder = ColumnBuilder::new(self.element_type);
             builder.reserve_rows(offsets[self.lengths.len()] as usize);
             for chunk in &self.chunks {
                 builder.append_selection(*chunk, Selection::All)?;
@@ -140,8 +141,17 @@ impl<'a> Arrays<'a> {
         let rows = mask.map_set_bits(|row| row);
         let mut indexes = Vec::new();
         rows.iter().for_each(|row| indexes.extend(offsets[*row] as u32..offsets[row + 1] as u32));
+        Ok((
+            compute_offsets(&collect_mapped(&rows, |row| self.lengths[row])),
+            self.gather_elements(&indexes)?,
+        ))
+    }
+
+    /// Decodes only the elements at `indexes`, which are sorted.
+    fn gather_elements(&self, indexes: &[u32]) -> Result<ArrayRef> {
+        let mut builder = ColumnBuilder::new(self.element_type);
         builder.reserve_rows(indexes.len());
-        let mut remaining = &indexes[..];
+        let mut remaining = indexes;
         while let Some(first) = remaining.first() {
             let chunk_index = *first as usize / CHUNK_ELEMENT_COUNT;
             let start = (chunk_index * CHUNK_ELEMENT_COUNT) as u32;
@@ -151,7 +161,7 @@ impl<'a> Arrays<'a> {
             check_decoded_size(builder.get_byte_count() / 2)?;
             remaining = &remaining[count..];
         }
-        Ok((compute_offsets(&collect_mapped(&rows, |row| self.lengths[row])), builder.take_array()))
+        Ok(builder.take_array())
     }
 
     /// Like [`Self::decode_elements`], as codes into a dictionary. Returns `None` unless the first chunk has one.
@@ -233,40 +243,88 @@ impl<'a> Arrays<'a> {
         Ok(strings)
     }
 
-    /// See [`ChunkView::decode_lists`]. `validity` marks one row for each selected value.
-    pub fn decode_lists(
+    /// See [`ChunkView::decode_arrays`]. `validity` marks one row for each selected value.
+    pub fn decode_arrays(
         &self,
         selection: Selection,
         validity: Validity,
         element_type: &DataType,
-    ) -> Result<Option<ListArray>> {
+        parts: Option<&[ArrayPart]>,
+    ) -> Result<Option<ArrayRef>> {
         let stored_type = self.element_type.to_arrow();
         let has_same_width =
             element_type.is_primitive() && element_type.primitive_width() == stored_type.primitive_width();
+        let reads_elements = parts.is_none_or(|parts| parts != [ArrayPart::Length]);
         let mask = match selection {
-            _ if *element_type != stored_type && !has_same_width && !element_type.is_null() => {
-                return Ok(None);
-            }
+            _ if *element_type != stored_type && !has_same_width && reads_elements => return Ok(None),
             Selection::All => None,
             Selection::Mask(mask) => Some(mask),
             Selection::Indexes(_) => return Ok(None),
         };
-        let (offsets, mut elements) = match element_type {
-            DataType::Null => {
-                let selected = mask.map(|mask| mask.map_set_bits(|row| self.lengths[row]));
-                let offsets = compute_offsets(selected.as_ref().unwrap_or(&self.lengths));
-                let elements = Arc::new(NullArray::new(offsets[offsets.len() - 1] as usize));
-                (offsets, elements as ArrayRef)
+        let nulls = validity.mask.clone().map(|mask| NullBuffer::new(mask.into_buffer()));
+        let convert_elements = |elements: ArrayRef| match *element_type == stored_type {
+            true => Result::<_>::Ok(elements),
+            false => {
+                Ok(make_array(elements.to_data().into_builder().data_type(element_type.clone()).build()?))
             }
-            DataType::Utf8 if let Some(decoded) = self.decode_codes(mask)? => decoded,
-            _ => self.decode_elements(mask)?,
         };
-        if has_same_width && *element_type != stored_type {
-            elements = make_array(elements.to_data().into_builder().data_type(element_type.clone()).build()?);
-        }
-        let offsets = validity.expand_offsets(offsets);
-        create_lists(offsets, elements, validity.mask.map(|mask| mask.into_buffer().into())).map(Some)
+        // A function that gets codes runs once for each entry, which gains more than decoding fewer codes would.
+        let codes =
+            if *element_type == DataType::Utf8 && reads_elements { self.decode_codes(mask)? } else { None };
+        let Some(parts) = parts.filter(|_| codes.is_none()) else {
+            let (offsets, elements) = codes.map_or_else(|| self.decode_elements(mask), Ok)?;
+            let lists = create_lists(validity.expand_offsets(offsets), convert_elements(elements)?, nulls)?;
+            return match parts {
+                Some(parts) => {
+                    ArrayPart::combine_columns(parts, |part| part.extract_column(&lists)).map(Some)
+                }
+                None => Ok(Some(Arc::new(lists))),
+            };
+        };
+        let offsets = compute_offsets(&self.lengths);
+        let decode_part = |part| {
+            let ArrayPart::Element(subscript) = part else {
+                let selected = mask.map(|mask| compute_offsets(&mask.map_set_bits(|row| self.lengths[row])));
+                let offsets = validity.expand_offsets(selected.unwrap_or_else(|| offsets.clone()));
+                return Ok(compute_lengths(&offsets, nulls.as_ref()));
+            };
+            let mut indexes = locate_elements(&offsets, subscript);
+            if let Some(mask) = mask {
+                indexes = select_values(&indexes, mask);
+            }
+            let has_element = mark_located_elements(&indexes);
+            if has_element.count_set_bits() < indexes.len() {
+                indexes = select_values(&indexes, &has_element);
+            }
+            let elements = convert_elements(self.gather_elements(&indexes)?)?;
+            let mut rows =
+                validity.mask.clone().unwrap_or_else(|| Bitmask::new_filled(validity.row_count, true));
+            rows.deposit_bits(&has_element, 0);
+            spread_elements(elements, Validity::from_mask(rows))
+        };
+        ArrayPart::combine_columns(parts, decode_part).map(Some)
     }
+}
+
+fn select_values(values: &[u32], mask: &Bitmask) -> Vec<u32> {
+    let mut selected = Vec::with_capacity(values.len());
+    PackedCodes { width: 32, count: values.len(), bytes: values.to_byte_slice() }.append_mapped(
+        &mut selected,
+        Selection::Mask(mask),
+        |value: u32| value,
+    );
+    selected
+}
+
+/// Returns `elements` in the rows that `validity` marks, and null in the others.
+fn spread_elements(elements: ArrayRef, validity: Validity) -> Result<ArrayRef> {
+    if validity.mask.is_none() {
+        return Ok(elements);
+    }
+    let mut ranks = Vec::new();
+    validity.append_rows(&mut ranks, 0, |ranks| ranks.extend(0..elements.len() as u32));
+    let ranks = UInt32Array::new(ranks.into(), Some(validity.into_mask().into_buffer().into()));
+    Ok(take(&elements, &ranks, None)?)
 }
 
 /// `lengths` add up to less than 2 GiB.
@@ -299,9 +357,9 @@ fn create_lists(offsets: Vec<i32>, elements: ArrayRef, nulls: Option<NullBuffer>
 mod tests {
     use arrow::array::{
         BooleanArray, Date32Array, Decimal128Array, Float32Array, Float64Array, Int16Array, Int64Array,
-        StringArray, UInt32Array,
+        StringArray, UInt64Array, new_null_array,
     };
-    use arrow::compute::{cast, take};
+    use arrow::compute::cast;
 
     use super::*;
     use crate::{Chunk, ValueSet};
@@ -348,8 +406,36 @@ mod tests {
         element_type: &DataType,
     ) -> Result<Option<ListArray>> {
         let list_type = DataType::new_list(element_type.clone(), true);
-        let lists = chunk.as_view().decode_lists(rows, element_type)?;
+        let lists = chunk.as_view().decode_arrays(rows, element_type, None)?;
         Ok(lists.map(|lists| cast(&lists, &list_type).unwrap().as_list().clone()))
+    }
+
+    /// `lists` are the `rows` of `chunk`.
+    fn check_parts(chunk: &Chunk, rows: Option<&Bitmask>, lists: &ListArray) {
+        let element_type = lists.value_type();
+        let decode_parts = |parts: &[ArrayPart]| {
+            chunk.as_view().decode_arrays(rows, &element_type, Some(parts)).unwrap().unwrap()
+        };
+        let lengths = UInt64Array::from_iter(lists.iter().map(|list| Some(list?.len() as u64)));
+        assert_eq!(decode_parts(&[ArrayPart::Length]).as_struct().column(0).as_primitive(), &lengths);
+        for subscript in [i32::MIN, -11, -10, -3, -1, 0, 1, 2, 10, 11, i32::MAX] {
+            let get_element = |list: Option<ArrayRef>| {
+                let element = list.and_then(|list| {
+                    let origin = if subscript < 0 { list.len() as i64 } else { -1 };
+                    let index = usize::try_from(origin + i64::from(subscript)).ok()?;
+                    (index < list.len()).then(|| list.slice(index, 1))
+                });
+                element.unwrap_or_else(|| new_null_array(&element_type, 1))
+            };
+            let part = ArrayPart::Element(subscript);
+            let columns = decode_parts(&[ArrayPart::Length, part]);
+            assert_eq!(columns.as_struct().column(0).as_primitive(), &lengths);
+            for elements in [columns.as_struct().column(1), &part.extract_column(lists).unwrap()] {
+                let elements = cast(elements, &element_type).unwrap();
+                let decoded = (0..elements.len()).map(|row| elements.slice(row, 1));
+                assert!(decoded.eq(lists.iter().map(get_element)), "{element_type} at {subscript}");
+            }
+        }
     }
 
     #[test]
@@ -369,9 +455,9 @@ mod tests {
                 let expected = filter(&lists, &BooleanArray::new(mask.clone().into_buffer(), None)).unwrap();
                 let selected = decode_lists(&chunk, Some(&mask), &element_type).unwrap();
                 assert_eq!(selected.as_ref(), Some(expected.as_list()));
-                let lengths = chunk.as_view().decode_lists(Some(&mask), &DataType::Null).unwrap().unwrap();
-                assert_eq!(lengths.offsets(), expected.as_list::<i32>().offsets());
+                check_parts(&chunk, Some(&mask), expected.as_list());
             }
+            check_parts(&chunk, None, &lists);
             let key = restow_types::Value::Bytes(stored.value(5).into());
             let set = ValueSet::from_values(&ColumnType::Binary, [key]).unwrap();
             assert_eq!(
@@ -389,8 +475,8 @@ mod tests {
         );
         let lists = create_lists(compute_offsets(&vec![4; tags.len() / 4]), Arc::new(tags), None).unwrap();
         let chunk = encode_chunk(&encode_arrays(&lists).unwrap());
-        let coded_lists = chunk.as_view().decode_lists(None, &DataType::Utf8).unwrap().unwrap();
-        assert!(coded_lists.values().as_any_dictionary_opt().is_some());
+        let coded_lists = chunk.as_view().decode_arrays(None, &DataType::Utf8, None).unwrap().unwrap();
+        assert!(coded_lists.as_list::<i32>().values().as_any_dictionary_opt().is_some());
         coded_lists.to_data().validate_full().unwrap();
         assert_eq!(decode_lists(&chunk, None, &DataType::Utf8).unwrap(), Some(lists));
     }
@@ -414,10 +500,15 @@ mod tests {
                 bytes[index] ^= flipped_bits;
                 let chunk = Chunk { bytes: bytes.into(), ..original.clone() };
                 let decoded_lists = decode_lists(&chunk, None, &lists.value_type());
+                let parts = [ArrayPart::Element(-2), ArrayPart::Length];
+                let decoded_parts = chunk.as_view().decode_arrays(None, &lists.value_type(), Some(&parts));
                 let Ok(stored) = chunk.decode_all() else { continue };
                 assert_eq!(&chunk.decode_rows(&[3, 4]).unwrap(), &stored.slice(3, 2));
                 if let Some(decoded) = decoded_lists.unwrap() {
                     assert_eq!(decoded, decode_arrays(stored.as_binary(), &lists.value_type()).unwrap());
+                    let elements = decoded_parts.unwrap().unwrap().as_struct().column(0).clone();
+                    let elements = cast(&elements, &lists.value_type()).unwrap();
+                    assert_eq!(&elements, &parts[0].extract_column(&decoded).unwrap());
                 }
             }
         }

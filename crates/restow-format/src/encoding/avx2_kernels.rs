@@ -6,11 +6,10 @@ use std::arch::x86_64::*;
 use std::mem::MaybeUninit;
 
 use super::Selection;
-use super::bit_packing::{Lane, MAX_SHIFTED_WIDTH, PackedCodes, get_max_code};
+use super::bit_packing::{Lane, MAX_SHIFTED_WIDTH, PackedCodes, TILE_WORDS, get_max_code};
 use super::bitmask::Bitmask;
+use super::vector_loops::extend_mapped_inline;
 
-/// Codes pass through a buffer on the stack, this many words of a selection at a time.
-const TILE_WORDS: usize = 16;
 const LANE_COUNT: usize = 8;
 const VECTOR_BYTES: usize = 32;
 /// With fewer selected codes in a word, on average, reading each is faster than unpacking all.
@@ -122,13 +121,7 @@ fn append_tiles<L: Lane, T>(
 ) {
     let mut buffer = [MaybeUninit::uninit(); TILE_WORDS * 64];
     for first_word in (0..packed.count.div_ceil(64)).step_by(TILE_WORDS) {
-        let codes = unpack_tile::<L>(packed, first_word, selection, &mut buffer);
-        output.reserve(codes.len());
-        for (slot, code) in output.spare_capacity_mut().iter_mut().zip(codes) {
-            slot.write(convert(*code));
-        }
-        // SAFETY: the loop initialized `codes.len()` reserved elements.
-        unsafe { output.set_len(output.len() + codes.len()) };
+        extend_mapped_inline(output, unpack_tile::<L>(packed, first_word, selection, &mut buffer), &convert);
     }
 }
 

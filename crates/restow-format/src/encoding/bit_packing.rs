@@ -16,6 +16,10 @@ const _: () = assert!(cfg!(target_endian = "little"), "slices of integers are re
 /// A code of this width fits a word also when it is shifted to its position in a byte.
 pub(super) const MAX_SHIFTED_WIDTH: usize = 56;
 
+/// The vector kernels pass selected codes through a buffer on the stack, this many words of a selection at a time.
+#[cfg(target_arch = "x86_64")]
+pub(super) const TILE_WORDS: usize = 16;
+
 /// An unpacked code: `u32` up to width 32, and `u64` for any width.
 pub(super) trait Lane: ArrowNativeType + Into<u64> {
     fn from_code(code: u64) -> Self;
@@ -148,6 +152,21 @@ impl<'a> PackedCodes<'a> {
         selection: Selection,
         convert: impl Fn(L) -> T + Copy,
     ) {
+        if let Selection::Indexes(indexes) = selection
+            && let Some(last_offset) = self.bytes.len().checked_sub(size_of::<u64>())
+            && self.width <= MAX_SHIFTED_WIDTH
+        {
+            let max_code = get_max_code(self.width);
+            // Without a branch, this vectorizes into gathers.
+            let gather_code = move |index: u32| {
+                let bit_offset = index as usize * self.width;
+                let offset = last_offset.min(bit_offset / 8);
+                // SAFETY: `bytes` has a whole word at each offset up to `last_offset`.
+                let word = unsafe { self.bytes.as_ptr().add(offset).cast::<u64>().read_unaligned() };
+                convert(L::from_code(word.wrapping_shr((bit_offset - 8 * offset) as u32) & max_code))
+            };
+            return extend_mapped(output, indexes, gather_code);
+        }
         #[cfg(target_arch = "x86_64")]
         if x86_kernels::append_mapped(self, output, selection, convert)
             || avx2_kernels::append_mapped(self, output, selection, convert)
@@ -233,7 +252,9 @@ mod tests {
         let mask =
             Bitmask::from_values(&Vec::from_iter(0..codes.len()), |index| index % 300 < 70 || index % 7 == 3);
         let sparse_mask = Bitmask::from_values(&Vec::from_iter(0..codes.len()), |index| index % 23 == 17);
+        let indexes = Vec::from_iter((0..codes.len() as u32).rev());
         for (selection, expected) in [
+            (Selection::Indexes(&indexes), codes.iter().rev().copied().collect()),
             (Selection::Mask(&sparse_mask), sparse_mask.map_set_bits(|index| codes[index])),
             (Selection::All, codes.to_vec()),
             (Selection::Mask(&mask), mask.map_set_bits(|index| codes[index])),

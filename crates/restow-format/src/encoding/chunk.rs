@@ -1,6 +1,6 @@
 //! One column of one zone: the operations on it, dispatched by type.
 
-use arrow::array::{Array, ArrayRef, AsArray, ListArray};
+use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Decimal128Type};
 use bytes::Bytes;
 use restow_types::{ColumnType, Error, Result};
@@ -19,8 +19,8 @@ use super::string_list::DecodedStrings;
 use super::strings::{Strings, write_strings};
 use super::validity::{FILLED_NULLS, Validity, fill_nulls, write_validity};
 use super::{ColumnBuilder, EntryFilter, Selection};
-use crate::ValueSet;
 use crate::values::{Number, StringBuffers, match_column_type, select_non_null};
+use crate::{ArrayPart, ValueSet};
 
 /// Set in the first byte of a chunk whose values are codes into the shared dictionary of its column.
 pub(super) const SHARED_DICTIONARY_FLAG: u8 = 4;
@@ -246,12 +246,18 @@ impl<'a> ChunkView<'a> {
 
     /// Decodes `rows` of an array column, if the chunk stores their elements in the width of `element_type`.
     ///
-    /// Strings can be a dictionary with `UInt32` codes, all of which are in range. For `Null`, only the lengths are decoded.
-    pub fn decode_lists(self, rows: Option<&Bitmask>, element_type: &DataType) -> Result<Option<ListArray>> {
+    /// The result has lists, or with `parts` is that of [`ArrayPart::combine_columns`]. Strings can be a dictionary with
+    /// `UInt32` codes, all of which are in range.
+    pub fn decode_arrays(
+        self,
+        rows: Option<&Bitmask>,
+        element_type: &DataType,
+        parts: Option<&[ArrayPart]>,
+    ) -> Result<Option<ArrayRef>> {
         let (validity, StoredValues::Arrays { cursor, count }) = self.parse()? else { return Ok(None) };
         let arrays = Arrays::parse(cursor, count)?;
         validity.select_rows(self.check_selection(rows)?, |selection, validity| {
-            arrays.decode_lists(selection, validity, element_type)
+            arrays.decode_arrays(selection, validity, element_type, parts)
         })
     }
 

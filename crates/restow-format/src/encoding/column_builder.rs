@@ -123,6 +123,19 @@ impl ColumnBuilder {
     }
 }
 
+impl ChunkView<'_> {
+    /// Decodes `rows` of an `Int64` column without the allocations of an array. A null has an arbitrary value.
+    pub fn decode_integers(self, rows: Option<&Bitmask>) -> Result<Vec<i64>> {
+        assert_eq!(*self.column_type, ColumnType::Int64);
+        let (validity, values) = self.parse()?;
+        let mut integers = NumberBuffer(Vec::new());
+        validity.select_rows(self.check_selection(rows)?, |selection, validity| {
+            integers.append_rows(values, selection, &validity, self.column_type)
+        })?;
+        Ok(integers.0)
+    }
+}
+
 /// The values of one physical type, with a placeholder for each null.
 trait ValueBuffer: Send {
     /// `validity` marks one row for each selected value.

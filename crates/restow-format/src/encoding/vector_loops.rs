@@ -7,6 +7,12 @@ const CACHE_LINE_BYTES: usize = 64;
 /// Appends `convert(value)` for each of `input`.
 #[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2"))]
 pub(super) fn extend_mapped<S: Copy, T, F: Fn(S) -> T>(output: &mut Vec<T>, input: &[S], convert: F) {
+    extend_mapped_inline(output, input, convert);
+}
+
+/// Like [`extend_mapped`], with the instructions that the caller has enabled.
+#[inline(always)]
+pub(super) fn extend_mapped_inline<S: Copy, T>(output: &mut Vec<T>, input: &[S], convert: impl Fn(S) -> T) {
     output.reserve(input.len());
     for (slot, value) in output.spare_capacity_mut().iter_mut().zip(input) {
         slot.write(convert(*value));

@@ -8,11 +8,9 @@ use std::marker::PhantomData;
 use std::mem::MaybeUninit;
 
 use super::Selection;
-use super::bit_packing::{Lane, MAX_SHIFTED_WIDTH, PackedCodes, get_max_code, get_packed_size};
+use super::bit_packing::{Lane, MAX_SHIFTED_WIDTH, PackedCodes, TILE_WORDS, get_max_code, get_packed_size};
 use super::bitmask::Bitmask;
-
-/// Selected codes pass through a buffer on the stack, this many words of a selection at a time.
-const TILE_WORDS: usize = 16;
+use super::vector_loops::extend_mapped_inline;
 
 /// For each width from 8 and each byte of 8 packed codes, the bytes of the shifted lanes with its first and last bits.
 static PACKING_INDEXES: [[[u8; 64]; 2]; MAX_SHIFTED_WIDTH + 1] = {
@@ -193,12 +191,7 @@ fn append_selected<L: Lane, T>(
     let mut buffer = [MaybeUninit::uninit(); TILE_WORDS * 64];
     for (tile_index, words) in selection.chunks(TILE_WORDS).enumerate() {
         let codes = compress_tile::<L>(packed, tile_index * TILE_WORDS, words, &mut buffer);
-        output.reserve(codes.len());
-        for (slot, code) in output.spare_capacity_mut().iter_mut().zip(codes) {
-            slot.write(convert(*code));
-        }
-        // SAFETY: the loop initialized `codes.len()` reserved elements.
-        unsafe { output.set_len(output.len() + codes.len()) };
+        extend_mapped_inline(output, codes, &convert);
     }
 }
 

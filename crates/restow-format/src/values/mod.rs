@@ -1,5 +1,6 @@
 //! Values in Arrow arrays: conversion, statistics and set membership, all under invariant I7.
 
+mod array_parts;
 mod arrays;
 mod conversion;
 mod number;
@@ -7,6 +8,8 @@ mod statistics;
 mod string_sort;
 mod value_set;
 
+pub use array_parts::{ArrayPart, select_elements};
+pub(crate) use array_parts::{compute_lengths, locate_elements, mark_located_elements};
 pub(crate) use arrays::{
     StringBuffers, get_column_type, get_decoded_size, get_slot_size, read_prefix, select_non_null,
 };

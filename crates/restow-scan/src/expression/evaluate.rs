@@ -318,7 +318,12 @@ impl<'a> Evaluator<'a> {
         selection: Option<&BooleanBuffer>,
     ) -> Result<ArrayRef> {
         let row_count = self.rows.row_count;
-        let Some(selection) = selection.filter(|selection| selection.count_set_bits() < row_count) else {
+        // Selecting the rows would cost more than returning a part of an array that is already decoded.
+        let is_filtered = |selection: &&BooleanBuffer| {
+            selection.count_set_bits() < row_count
+                && !(function.is_array_part() && arguments[0].as_struct_opt().is_some())
+        };
+        let Some(selection) = selection.filter(is_filtered) else {
             return function.evaluate_rows(&arguments, row_count, &self.budget);
         };
         let predicate = BooleanArray::new(selection.clone(), None);

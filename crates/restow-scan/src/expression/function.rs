@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock, OnceLock};
 
 use arrow::array::ArrayRef;
 use quick_cache::sync::Cache;
+use restow_format::ArrayPart;
 use restow_types::{ColumnType, Error, ErrorCode, ErrorKind, Result, serialize};
 
 use crate::interruption::check_interruption;
@@ -14,11 +15,10 @@ pub(crate) const NODE_WORK_LIMIT: u64 = 256 << 20;
 const WORK_LIMIT_MESSAGE: &str =
     "the expressions of the scan plan exceed a node's work limit for one batch of rows";
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// How a function reads an array. It must accept lists in either case. Strings can be a dictionary with `UInt32` codes.
 pub enum ArrayUse {
-    /// The elements of the lists can have the type `Null`.
-    Lengths,
-    /// Strings can be a dictionary with `UInt32` codes.
+    /// The argument can be a result of [`ArrayPart::combine_columns`] that includes these parts.
+    Parts(Vec<ArrayPart>),
     Elements,
 }
 
@@ -31,6 +31,9 @@ pub trait ScalarFunction: Send + Sync {
 
     /// Returns `None` unless the argument at `index` is read only as an array, so that it may be passed as lists.
     fn get_array_use(&self, index: usize) -> Option<ArrayUse>;
+
+    /// Returns true if the result is an [`ArrayPart`] of the first argument.
+    fn is_array_part(&self) -> bool;
 
     /// Returns `row_count` values. Strings can be a dictionary with `UInt32` codes. Each step must be charged to `budget` before it runs.
     fn evaluate_rows(

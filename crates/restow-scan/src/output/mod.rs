@@ -1,14 +1,17 @@
 //! Collects output: from zones into a page on a node. [`merger`] turns pages into the result on the client.
 
+mod candidate_filter;
 mod merger;
 mod plan;
 mod row_buffer;
 mod top_k;
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::SchemaRef;
+use candidate_filter::CandidateFilter;
 pub use merger::ResultMerger;
 pub(crate) use plan::{OutputKind, OutputPlan};
 use restow_types::{Column, Error, Result, Statistics};
@@ -33,6 +36,7 @@ pub(crate) struct OutputBuffer {
     batches: Vec<RecordBatch>,
     batch_bytes: usize,
     bound: Option<(TopKBound, Predicate)>,
+    candidate_filter: Option<CandidateFilter>,
     /// Whether `rows` has been truncated to k rows, which gave a bound.
     has_own_bound: bool,
     /// Whether `rows` is sorted and has at most k rows.
@@ -54,6 +58,10 @@ impl OutputBuffer {
             batches: Default::default(),
             batch_bytes: 0,
             bound: None,
+            candidate_filter: match &plan.kind {
+                OutputKind::TopK(top_k) => CandidateFilter::new(top_k, &scan.columns),
+                OutputKind::Rows | OutputKind::Aggregates(_) => None,
+            },
             has_own_bound: false,
             is_truncated: true,
             aggregator,
@@ -87,8 +95,15 @@ impl OutputBuffer {
             (OutputKind::Aggregates(aggregation), Some(aggregator)) => {
                 aggregator.add_zone(aggregation, columns, zones, options)
             }
-            (OutputKind::TopK(_), _) => {
-                self.pending_rows.append_zone(columns, &zones[..1])?;
+            (OutputKind::TopK(top_k), _) => {
+                let mut zone = Cow::Borrowed(&zones[0]);
+                if let Some(filter) = &mut self.candidate_filter {
+                    filter.retain_candidates(top_k, columns, zone.to_mut())?;
+                }
+                if zone.get_selected_count() == 0 {
+                    return Ok(());
+                }
+                self.pending_rows.append_zone(columns, std::slice::from_ref(&zone))?;
                 self.truncate_if_due()
             }
             _ => {
@@ -170,6 +185,9 @@ impl OutputBuffer {
             self.rows.add_piece(columns, row_count);
         }
         self.has_own_bound = bound.is_some();
+        if let Some((filter, bound)) = self.candidate_filter.as_mut().zip(bound.as_ref()) {
+            filter.set_bound(top_k, bound)?;
+        }
         bound.map_or(Ok(()), |bound| self.set_bound(&bound))
     }
 

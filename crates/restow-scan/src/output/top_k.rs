@@ -78,6 +78,18 @@ impl TopKPlan {
         })
     }
 
+    /// Returns the first key if it is computed, and if the rows that it rejects need no other key evaluated.
+    pub fn get_filtered_key(&self) -> Option<&Node> {
+        let (first_key, _) = &self.keys[0];
+        let is_computed = !first_key.operands.is_empty() && first_key.stage < Stage::Program;
+        (is_computed && self.keys[1..].iter().all(|(node, _)| node.stage == Stage::Infallible))
+            .then_some(first_key)
+    }
+
+    pub fn evaluate_first_key(&self, rows: &DecodedRows) -> Result<ArrayRef> {
+        Ok(canonicalize_floats(&Evaluator::new(rows, self.work_limit).evaluate_rows(&self.keys[0].0, None)?))
+    }
+
     pub fn get_first_column(&self) -> ColumnId {
         self.first_column
     }

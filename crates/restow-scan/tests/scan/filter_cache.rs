@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use restow_format::BlockCache;
+use restow_format::{BlockCache, RowIdBitmap};
 use restow_sandbox::{Program, convert_to_binary};
 use restow_scan::*;
 use restow_types::*;
@@ -37,6 +37,7 @@ struct Scanner {
     program: Arc<Program>,
     options: PageOptions,
     row_count_limit: Option<u64>,
+    deleted_rows: DeletedRows,
 }
 
 impl Scanner {
@@ -51,6 +52,7 @@ impl Scanner {
             program: create_program(31),
             options: PageOptions { max_duration: Duration::MAX, ..PageOptions::default() },
             row_count_limit: None,
+            deleted_rows: DeletedRows::default(),
         }
     }
 
@@ -59,7 +61,7 @@ impl Scanner {
         let Container { id, manifest, store, .. } = &self.container;
         let target = ScanTarget {
             row_count_limit: self.row_count_limit,
-            ..ScanTarget::new(*id, manifest, store, restow_scan::DeletedRows::NONE)
+            ..ScanTarget::new(*id, manifest, store, &self.deleted_rows)
         };
         let scan = CompiledScan::new(&self.plan, vec![self.program.clone()]).unwrap();
         let statistics = scan.scan_page(&[target], &self.cache, &self.options).unwrap().statistics;
@@ -94,6 +96,16 @@ fn an_old_version_and_an_abandoned_page_record_only_what_they_tested_whole() {
         scanner.options = whole_options;
     }
     assert_eq!(scanner.scan_page().0, 4);
+}
+
+#[test]
+fn a_zone_is_recorded_beside_deletions_unless_a_deleted_row_may_match() {
+    let mut scanner = Scanner::new();
+    // Row 732 matches, and row 0 does not.
+    scanner.deleted_rows = DeletedRows::from(&RowIdBitmap::from_iter([0, 732]));
+    assert_eq!([scanner.scan_page(), scanner.scan_page()], [(3, 32), (3, 5)]);
+    scanner.deleted_rows = DeletedRows::default();
+    assert_eq!([scanner.scan_page(), scanner.scan_page()], [(4, 5), (4, 4)]);
 }
 
 #[test]

@@ -1,18 +1,18 @@
-//! Replaces DataFusion's common array functions, which branch or allocate for each row, where their other operand is
-//! a constant.
+//! Replaces DataFusion's common array functions, which branch or allocate for each row.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray, ListArray, PrimitiveArray, UInt32Array,
-    UInt64Array, downcast_integer,
+    downcast_integer,
 };
-use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow::compute::take;
-use arrow::datatypes::{DataType, Float32Type, Float64Type, UInt32Type};
+use arrow::datatypes::{DataType, Field, Float32Type, Float64Type, UInt32Type};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
-use restow_format::{Bitmask, ValueSet, get_array_value};
+use restow_format::{ArrayPart, Bitmask, ValueSet, get_array_value, select_elements};
 use restow_types::{ColumnType, Result};
 
 /// Each value of `array_has_all` takes a pass over the elements.
@@ -23,9 +23,11 @@ const MAX_COMPARED_CODE_COUNT: usize = 8;
 const MAX_WORD_BITS: usize = 56;
 
 pub(super) enum ArrayKernel {
-    /// The index counts from 1, or from the end if it is negative.
-    Element(i32),
-    Length,
+    Part(ArrayPart),
+    /// The second operand has each row's subscript.
+    VariableElement,
+    /// The positions count from 0.
+    Slice(Range<i32>),
     Extreme {
         is_max: bool,
     },
@@ -51,15 +53,32 @@ impl ArrayKernel {
         };
         let constant = match &call.args[..] {
             [Expr::Column(_)] => None,
+            [Expr::Column(_), Expr::Column(_)] if call.name() == "array_element" => {
+                return (operand_types[1] == DataType::Int64).then_some(Self::VariableElement);
+            }
+            [Expr::Column(_), Expr::Literal(first, _), Expr::Literal(last, _), step @ ..]
+                if call.name() == "array_slice" =>
+            {
+                let get_subscript = |value: &ScalarValue| match value {
+                    ScalarValue::Int64(Some(subscript @ 1..)) => {
+                        Some(i32::try_from(*subscript).unwrap_or(i32::MAX))
+                    }
+                    _ => None,
+                };
+                let has_unit_step =
+                    step.iter().all(|step| step.as_literal().and_then(get_subscript) == Some(1));
+                let positions = get_subscript(first)? - 1..get_subscript(last)?;
+                return has_unit_step.then_some(Self::Slice(positions));
+            }
             [Expr::Column(_), Expr::Literal(value, _)] if !value.is_null() => Some(value),
             _ => return None,
         };
         match (call.name(), constant) {
             ("array_element", Some(ScalarValue::Int64(index))) => {
-                (*index)?.try_into().ok().map(Self::Element)
+                (*index)?.try_into().ok().map(ArrayPart::Element).map(Self::Part)
             }
             ("array_length" | "cardinality", None) | ("array_length", Some(ScalarValue::Int64(Some(1)))) => {
-                Some(Self::Length)
+                Some(Self::Part(ArrayPart::Length))
             }
             (name @ ("array_max" | "array_min"), None) => Some(Self::Extreme { is_max: name == "array_max" }),
             ("array_has", Some(value)) => create_search(value.to_array().ok()?, 1),
@@ -80,13 +99,12 @@ impl ArrayKernel {
     }
 
     /// Returns `None` if DataFusion must compute the result.
-    pub fn evaluate_rows(&self, lists: &ListArray) -> Result<Option<ArrayRef>> {
+    pub fn evaluate_rows(&self, operands: &[ArrayRef]) -> Result<Option<ArrayRef>> {
+        let lists = operands[0].as_list();
         Ok(Some(match self {
-            Self::Element(index) => take(lists.values(), &locate_elements(lists, *index), None)?,
-            Self::Length => {
-                let lengths = lists.offsets().lengths().map(|length| length as u64).collect();
-                Arc::new(UInt64Array::new(lengths, lists.nulls().cloned()))
-            }
+            Self::Part(part) => part.extract_column(lists)?,
+            Self::VariableElement => select_elements(lists, operands[1].as_primitive())?,
+            Self::Slice(positions) => slice_lists(lists, positions)?,
             Self::Extreme { is_max } => return Ok(find_extremes(lists, *is_max)),
             Self::Search(sets) => {
                 let mut matches = BooleanBuffer::new_set(lists.len());
@@ -99,25 +117,31 @@ impl ArrayKernel {
     }
 }
 
-/// Marks the rows that are not null and have at least `length` elements.
-fn find_long_rows(lists: &ListArray, length: u32) -> Option<NullBuffer> {
+/// Marks the rows that are neither null nor empty.
+fn find_nonempty_rows(lists: &ListArray) -> Option<NullBuffer> {
     let offsets = lists.value_offsets();
-    let rows =
-        BooleanBuffer::collect_bool(lists.len(), |row| (offsets[row + 1] - offsets[row]) as u32 >= length);
+    let rows = BooleanBuffer::collect_bool(lists.len(), |row| offsets[row + 1] > offsets[row]);
     NullBuffer::union(Some(&rows.into()), lists.nulls()).filter(|nulls| nulls.null_count() > 0)
 }
 
-/// Returns the index in the elements of `lists` of each row's element `index`.
-fn locate_elements(lists: &ListArray, index: i32) -> UInt32Array {
-    if index == 0 || lists.values().is_empty() {
-        return UInt32Array::new_null(lists.len());
+/// Returns the elements at `positions`, which count from 0, of each of `lists`.
+fn slice_lists(lists: &ListArray, positions: &Range<i32>) -> Result<ArrayRef> {
+    let mut indexes = Vec::with_capacity(lists.values().len());
+    let mut offsets = Vec::with_capacity(lists.len() + 1);
+    offsets.push(0);
+    for bounds in lists.value_offsets().windows(2) {
+        let get_index = |position: i32| (bounds[0] + position.min(bounds[1] - bounds[0])) as u32;
+        indexes.extend(get_index(positions.start)..get_index(positions.end));
+        offsets.push(indexes.len() as i32);
     }
-    let offsets = lists.value_offsets();
-    let (origins, distance) =
-        if index > 0 { (&offsets[..lists.len()], index - 1) } else { (&offsets[1..], index) };
-    let last_index = lists.values().len() as u32 - 1;
-    let indexes = origins.iter().map(|origin| (origin.wrapping_add(distance) as u32).min(last_index));
-    UInt32Array::new(indexes.collect(), find_long_rows(lists, index.unsigned_abs()))
+    let elements = take(lists.values(), &UInt32Array::from(indexes), None)?;
+    let field = Field::new_list_field(elements.data_type().clone(), true);
+    Ok(Arc::new(ListArray::try_new(
+        field.into(),
+        OffsetBuffer::new(offsets.into()),
+        elements,
+        lists.nulls().cloned(),
+    )?))
 }
 
 fn find_matching_elements(elements: &ArrayRef, set: &ValueSet) -> Result<BooleanBuffer> {
@@ -199,5 +223,5 @@ fn reduce_elements<T: ArrowPrimitiveType, K: Ord>(
         key.map(&convert_from_key).unwrap_or_default()
     };
     let extremes = lists.value_offsets().windows(2).map(reduce_row).collect();
-    Arc::new(PrimitiveArray::<T>::new(extremes, find_long_rows(lists, 1)))
+    Arc::new(PrimitiveArray::<T>::new(extremes, find_nonempty_rows(lists)))
 }

@@ -31,9 +31,10 @@ const REGEX_PART_BYTES: u64 = 64;
 const RESCANNED_BYTES: u64 = 256;
 
 /// Their work is linear in the total length of their operands.
-const LINEAR_FUNCTIONS: [&str; 15] = [
+const LINEAR_FUNCTIONS: [&str; 16] = [
     "array_has",
     "array_position",
+    "array_slice",
     "canonical",
     "coalesce",
     "concat",

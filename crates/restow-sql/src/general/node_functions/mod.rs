@@ -20,6 +20,7 @@ use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
+use restow_format::ArrayPart;
 use restow_scan::{ArrayUse, ScalarFunction, WorkBudget, expand_codes};
 use restow_types::{ColumnType, Error, Result, deserialize};
 
@@ -187,7 +188,47 @@ impl CompiledOperation {
     }
 }
 
+fn check_element_type(elements: &ArrayRef, element_type: &DataType) -> Result<()> {
+    let stored_type = match elements.data_type() {
+        DataType::Dictionary(_, stored_type) => stored_type,
+        stored_type => stored_type,
+    };
+    if stored_type != element_type {
+        return Err(Error::invalid_input(format!("a column is not an array of the type {element_type}")));
+    }
+    Ok(())
+}
+
 impl Term {
+    /// If this is a part of an argument, returns the argument's index, the type of its elements, and the part.
+    fn as_array_part(&self) -> Option<(usize, &DataType, ArrayPart)> {
+        match self {
+            Self::Operation(CompiledOperation {
+                array_kernel: Some(ArrayKernel::Part(part)),
+                operands,
+                ..
+            }) if let Self::ArrayArgument(index, element_type) = &operands[0] => {
+                Some((*index, element_type, *part))
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the parts that this reads of the array argument at `index`, or `None` if it reads all of it.
+    fn list_array_parts(&self, index: usize) -> Option<Vec<ArrayPart>> {
+        match self {
+            _ if let Some((other_index, _, part)) = self.as_array_part() => {
+                Some(Vec::from_iter((other_index == index).then_some(part)))
+            }
+            Self::ArrayArgument(other_index, _) if *other_index == index => None,
+            Self::Operation(CompiledOperation { operands, .. }) => {
+                let parts = operands.iter().map(|operand| operand.list_array_parts(index));
+                Some(parts.collect::<Option<Vec<_>>>()?.concat())
+            }
+            _ => Some(Vec::new()),
+        }
+    }
+
     fn evaluate_rows(
         &self,
         arguments: &[ArrayRef],
@@ -199,16 +240,17 @@ impl Term {
             Self::ArrayArgument(index, element_type)
                 if let Some(lists) = arguments[*index].as_list_opt::<i32>() =>
             {
-                let stored_type = match lists.value_type() {
-                    DataType::Dictionary(_, stored_type) => *stored_type,
-                    stored_type => stored_type,
-                };
-                if stored_type != *element_type && !stored_type.is_null() {
-                    return Err(Error::invalid_input(format!(
-                        "a column is not an array of the type {element_type}"
-                    )));
-                }
+                check_element_type(lists.values(), element_type)?;
                 return Ok(arguments[*index].clone());
+            }
+            _ if let Some((index, element_type, part)) = self.as_array_part()
+                && let Some(parts) = arguments[index].as_struct_opt() =>
+            {
+                let column = &parts[part.get_name().as_str()];
+                if part != ArrayPart::Length {
+                    check_element_type(column, element_type)?;
+                }
+                return Ok(column.clone());
             }
             Self::ArrayArgument(index, element_type) => {
                 let stored = arguments[*index].as_binary();
@@ -224,7 +266,7 @@ impl Term {
         let values: Vec<_> = values.collect::<Result<_>>()?;
         if let Some(kernel) = &operation.array_kernel {
             budget.charge_work(kernel.estimate_work(values[0].as_list()))?;
-            if let Some(results) = kernel.evaluate_rows(values[0].as_list())? {
+            if let Some(results) = kernel.evaluate_rows(&values)? {
                 return Ok(results);
             }
         }
@@ -252,13 +294,12 @@ impl ScalarFunction for CompiledFunction {
     }
 
     fn get_array_use(&self, index: usize) -> Option<ArrayUse> {
-        let reads_length = matches!(&self.root, Term::Operation(CompiledOperation { array_kernel: Some(ArrayKernel::Length), operands, .. })
-            if matches!(operands[0], Term::ArrayArgument(..)));
-        self.array_arguments.contains(&index).then_some(if reads_length {
-            ArrayUse::Lengths
-        } else {
-            ArrayUse::Elements
-        })
+        let find_use = || self.root.list_array_parts(index).map_or(ArrayUse::Elements, ArrayUse::Parts);
+        self.array_arguments.contains(&index).then(find_use)
+    }
+
+    fn is_array_part(&self) -> bool {
+        matches!(self.root.as_array_part(), Some((0, ..)))
     }
 
     fn can_fail(&self) -> bool {
