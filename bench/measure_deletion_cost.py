@@ -82,6 +82,11 @@ class Benchmark:
         print(line, flush=True)
         return rate
 
+    def compare_rates(self, run: str, change_rate: int) -> None:
+        plain_rate = self.measure_rate("plain", run)
+        changed_rate = self.measure_rate("changed", run, "--delete-rate", change_rate)
+        print(f"{run}: ratio {changed_rate / plain_rate:.3f}", flush=True)
+
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
@@ -104,15 +109,14 @@ def main() -> None:
         os.sched_setaffinity(0, cores[arguments.node_cores :])
         for table in ("plain", "changed"):
             benchmark.run_trials(table, "organize", 3)
+        # Each table has learned its own layout, so their rates can differ without any deletion.
+        benchmark.compare_rates("control", 0)
         shipment_count = math.ceil(DELETED_SHARE * arguments.rows / SHIPMENT_ROWS / arguments.seconds)
         benchmark.run_trials("plain", "delete", 1)
         benchmark.run_trials("changed", "delete", 1, "--delete-rate", 1, "--delete-shipments", shipment_count)
+        benchmark.compare_rates("no-changes", 0)
         for index in range(arguments.rounds):
-            plain_rate = benchmark.measure_rate("plain", f"round{index}")
-            changed_rate = benchmark.measure_rate(
-                "changed", f"round{index}", "--delete-rate", CHANGES_PER_SECOND
-            )
-            print(f"ratio {changed_rate / plain_rate:.3f}", flush=True)
+            benchmark.compare_rates(f"round{index}", CHANGES_PER_SECOND)
 
 
 if __name__ == "__main__":

@@ -100,17 +100,52 @@ deleted rows were those of recent shipments, 300 at first and 160 more in each t
 | A partition's scan, ms | 0.32, 0.30, 0.30 | 0.43, 0.40, 0.39 | 0.42, 0.38, 0.41 |
 | The nodes' CPU ms for a query | 0.77, 0.62, 0.56 | 0.79, 0.69, 0.67 | 0.78, 0.71, 0.78 |
 
-By the means, that is 86% of the rate, so the target of 90% **is missed** here, and no closed loop on an idle machine has measured it. The changes add nothing to a scan. The
+By the means, that is 86% of the rate, so the target of 90% **is missed** here; [a closed loop](#testing-ids-by-runs) agrees. The changes add nothing to a scan. The
 guess was that reading `_row_id` as one more column costs the 0.1 ms. But in a profile, testing the ids was the largest function, with 6.3% of the nodes' CPU time, and applying the changes
 had under 0.3%. A hash table with four times the slots took that test from 10.7 to 8.0 ns on a small set, and gained nothing on a large one.
 
 With the first set, on 120 machines with a billion rows, beside 60,000 queries a second, one `DELETE` a second took 96 ms (p99 185), where a lookup took 18 ms and an append 57. No answer was wrong.
 A scan then cost 0.48 ms against 0.34 before, but the table had also grown by 25%.
 
+## Testing ids by runs
+
+A profile of 6 nodes with 2% of 12 million rows deleted put the test at 6.1% of their CPU time, and decoding `_row_id` at about 3.5%. Two fifths of the test went to the recent
+ids: their filter, and the searches for its 3% of false positives. The rest found each id's page again, although a zone is in order of time, so its ids form long runs in one page.
+
+The table has the thread CPU time of a standalone program on a loaded host, with 1% of the rows deleted at random and 80 changes of 1,000 ids. A gap is the mean distance between a zone's ids.
+
+| Design | ns for an id, 20 million rows: gap 30; 300; no order | A billion rows: gap 30; 300; no order | µs for a change, a billion rows |
+|---|---|---|---|
+| Before | 8.3; 8.1; 11.6 | 8.3; 9.2; 25 | 770 |
+| One page lookup for each run, and the recent ids as a second set of pages | 3.7; 4.0; 13.7 | 4.3; 7.4; 55 | 1,840 |
+| Runs, and a vectorized Bloom filter of the recent ids with three bits in one word | 3.9; 4.4; 8.7 | 4.7; 6.6; 21 | 770 |
+| **The same, on groups of exactly 64 ids** | 3.3; 3.4; 8.2 | 3.9; 5.8; 20 | 750 |
+
+Gathers for the pages that are bitmaps took 3.7 ns to 3.1 with 3% deleted, and gained nothing at 1%, so they were left out. With the second design, which is the only one that was profiled
+in a cluster, the test took 3.2 to 3.9% of the nodes' time, and decoding about 1.5%.
+
+Three smaller changes were not timed by themselves. `_row_id` is decoded without an Arrow array. It is prefetched and read ahead with the other columns, so a cold block needs no further round
+of disk reads. The filter cache now records each zone in which no deleted row passed the predicates, where any deletion used to turn it off.
+
+**The rate.** `bench/measure_deletion_cost.py` ran with the last design on an idle AMD EPYC machine: 6 nodes on 12 cores, the generator on 20 others, two tables of 30 million rows with
+global indexes, 72 concurrent queries, and trials of 8 s in turn. None of the 664,000 answers was wrong, and no query failed. Each trial's 160 deletions took 22 to 23 ms in the median.
+
+| Deleted | Queries/s without deletions | With them, and 20 changes a second | Ratio | Node CPU ms for a query |
+|---|---|---|---|---|
+| 1.5% | 14,970 | 12,515 | 0.84 | 0.64; 0.85 |
+| 1.8% | 14,721 | 12,810 | 0.87 | 0.66; 0.82 |
+| 2.1% | 15,236 | 12,259 | 0.80 | 0.64; 0.87 |
+
+So the target of 90% **is missed**. The run is harder than the target: up to twice as many rows were deleted, all of them in recent shipments, which the queries read most. The profiles
+explain about a quarter of the added 0.2 ms, and the cause of the rest is unknown, since that machine was not profiled. Each table learns its own layout, and this run had no control
+for that. The script now also compares the tables before any deletion, and with deletions but no changes.
+
+What stands in the way is that a scan decodes and tests the id of every row that it selects. Only a stored mask for each zone avoids that, and at 20 changes a second it would need
+an index from ids to positions, of an estimated 2 to 6 bytes a row, to stay current.
+
 ## Left to do
 
-- Test ids with vector gathers. A cached mask would avoid the test for a table that has no further changes, and would restore the statistics and both caches, which any deletion in a
-  block's range of ids turns off.
+- A cached mask would avoid the test for a table that has no further changes, and would restore the statistics and the cache of groups, which any deletion in a block's range of ids turns off.
 - An update sends its rows, its deletions and its commit in separate calls, where an append needs one.
 - Each node caches a table's whole set, and fetches it again after each expiry. Fetching by target container would bound both.
 - Changes do not use exchanges. They could: the client now sends the deleted rows to a task whose node cannot fetch them because their container has expired.

@@ -72,7 +72,7 @@ were not built separately, so the last column names those that a query uses.
 
 After step 2, the label filter still compared strings for two fifths of its time: a short last chunk of elements has no dictionary, and its whole zone
 lost the codes. Such a chunk now adds its values to the entries, which took the ratio from 1.25 to 0.55, though on another machine.
-[The final ratios](../docs/benchmarks.md#json-arrays-and-the-gateway) are below 1 in every run, except that of one element of short arrays, which is a tie.
+[The ratios after step 2](../docs/benchmarks.md#json-arrays-and-the-gateway) are below 1 in every run, except that of one element of short arrays, which is a tie.
 
 Where the time went after step 1:
 
@@ -82,8 +82,31 @@ Where the time went after step 1:
 | Wide JSON | 13% | 20% | 38% | 1% |
 | Tag filter | 42% | 11% | | 11% |
 
+## Parts of arrays
+
+`max(readings[n])` decoded all 8 elements of each row to read one. A function now tells the scan which constant subscripts and lengths it reads. If a column is read in no other way, and in at most
+8 parts, the scan decodes only those, into a struct with a column for each. That replaced the lists of `Null` elements that served `array_length`. Strings with a dictionary still decode all their
+codes, since a function then runs once for each entry. Keeping a prefix of each array would have left the functions unchanged, but gains nothing for `samples[100]`.
+
+Eleven new queries were then written without a look at the code that they use. The table has the ratio of CPU time to DuckDB's with parts alone, for 1.5 to 2 million rows on a saturated machine, one figure for each run.
+
+| Query | Ratio | Later change |
+|---|---|---|
+| `readings[n]`, the old query | 0.96, 1.26; 0.51, 0.56 with the column cached | Codes at indexes are read by vector gathers; the scalar loop was the largest function, with 12 to 19% |
+| From the end; two elements; out of range | 0.46; 0.73; 0.72 | |
+| Elements of strings, without and with a dictionary | 0.36; 0.44 | |
+| `list_position` | 0.79 | |
+| Element 100 of 128 | 0.98, 1.87 | The gathers |
+| An element under `CASE` | 1.20, 1.35 | A part is returned for all rows, without selecting the branch's |
+| A subscript for each row | 1.10 | Its kernel has no branch |
+| `ORDER BY readings[n] LIMIT 10` | 2.05 | A top-k scan evaluates a computed first key by itself, and decodes only the rows within its bound |
+| `list_max(readings[n:8])` | 2.18 | Slices run on the nodes, with a kernel for constant bounds; the client used to evaluate them |
+
+**The later changes are tested but not timed**, so the aim is not shown to hold for the first row and the last five. The first queries of a column also pay for what DuckDB's do not: a node reads and verifies
+a chunk three times before it caches it, and three replicas share the six rounds. Reading, checksums and page faults took over 30% of the nodes' time in the run with 1.26 and 1.87. A checksum covers a whole chunk, so that
+part does not shrink with the number of decoded elements.
+
 ## Next
 
-- Decode only the requested element of each array. It would gain a fifth for 8 doubles, and most of the time for long arrays.
 - A zone of wide documents decodes to several megabytes of fresh memory. Slices of a zone would stay in the cache.
 - One pass for several fields was not built, since five searches already take a third of DuckDB's time.

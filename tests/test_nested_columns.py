@@ -263,10 +263,10 @@ def test_subscripts_give_the_same_elements_in_a_scan_and_in_the_client(client, t
         client.append(table_name, part, create=True)
     outputs = [
         "a[3]",
-        "a[2:3][-1], a[4:2][1], array_length(a[3:9999999999]), array_length(a[-3:2]), array_max(a[1:9:2])",
+        "a[2:3][-1], a[4:2][1], array_length(a[3:999999999]), array_length(a[-3:2]), array_max(a[1:9:2])",
         "a[-70], a[-1], a[0], a[71]",
         "CASE WHEN array_length(a) > 2 THEN a[2] ELSE a[-1] END",
-        "a[nullif(n % 13 - 6, 5)], a[n * 1000000000000], a[-9223372036854775807 + n]",
+        "a[nullif(n % 13 - 6, 5)], a[2147483647 - n], a[-2147483648 + n]",
     ]
     for output, condition in product(outputs, ["true", "n % 5 <> 1", "n % 97 = 1", "a[2] IS NOT NULL"]):
         # A scan evaluates the keys of a grouping, and the client evaluates a projection.
@@ -275,6 +275,9 @@ def test_subscripts_give_the_same_elements_in_a_scan_and_in_the_client(client, t
             for grouping in ["GROUP BY ALL", ""]
         )
         assert_same_values(grouped.to_arrow(), projected.to_arrow(), output, is_ordered=True)
+    for output in ["a[n * 1000000000000]", "a[1000000000000]", "a[3:1000000000000][1]"]:
+        with pytest.raises(restow.InvalidInputError, match="invalid index"):
+            client.sql(f"SELECT count({output}) FROM {table_name}").to_arrow()
 
 
 @pytest.mark.parametrize("condition", ["true", "n % 3 <> 1", "n % 97 = 1"])

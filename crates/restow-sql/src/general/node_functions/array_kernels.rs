@@ -9,7 +9,7 @@ use arrow::array::{
 };
 use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow::compute::take;
-use arrow::datatypes::{DataType, Field, Float32Type, Float64Type, UInt32Type};
+use arrow::datatypes::{DataType, Field, Float32Type, Float64Type, Int64Type, UInt32Type};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
 use restow_format::{ArrayPart, Bitmask, ValueSet, get_array_value, select_elements};
@@ -60,9 +60,7 @@ impl ArrayKernel {
                 if call.name() == "array_slice" =>
             {
                 let get_subscript = |value: &ScalarValue| match value {
-                    ScalarValue::Int64(Some(subscript @ 1..)) => {
-                        Some(i32::try_from(*subscript).unwrap_or(i32::MAX))
-                    }
+                    ScalarValue::Int64(Some(subscript @ 1..)) => i32::try_from(*subscript).ok(),
                     _ => None,
                 };
                 let has_unit_step =
@@ -103,7 +101,14 @@ impl ArrayKernel {
         let lists = operands[0].as_list();
         Ok(Some(match self {
             Self::Part(part) => part.extract_column(lists)?,
-            Self::VariableElement => select_elements(lists, operands[1].as_primitive())?,
+            Self::VariableElement => {
+                let subscripts = operands[1].as_primitive::<Int64Type>();
+                // DataFusion rejects a subscript of over 32 bits.
+                if !subscripts.values().iter().fold(true, |all, it| all & i32::try_from(*it).is_ok()) {
+                    return Ok(None);
+                }
+                select_elements(lists, subscripts)?
+            }
             Self::Slice(positions) => slice_lists(lists, positions)?,
             Self::Extreme { is_max } => return Ok(find_extremes(lists, *is_max)),
             Self::Search(sets) => {
