@@ -21,6 +21,7 @@ use crate::expression::compile::describe_operand_error;
 
 /// Less than the key of any value, inverted or not.
 const NO_KEY: i128 = i128::MIN;
+const NO_NARROW_KEY: i64 = i64::MIN;
 
 /// One exact aggregate over any number of groups. Its results do not depend on the order of the input.
 pub struct Accumulator {
@@ -38,6 +39,8 @@ enum States {
     Moments(Vec<GroupMoments>),
     /// The greatest key, or [`NO_KEY`]. For `min`, the bits of each key are inverted, which reverses their order.
     ExtremeKeys(Vec<i128>),
+    /// The same in half the memory, for keys of 64 bits, until one of them equals [`NO_NARROW_KEY`].
+    NarrowExtremeKeys(Vec<i64>),
     ExtremeBytes(ExtremeBytes),
 }
 
@@ -59,7 +62,11 @@ impl Accumulator {
                 (input_type.clone(), States::ExtremeBytes(ExtremeBytes::default()))
             }
             AggregateFunction::Min | AggregateFunction::Max => {
-                (input_type.clone(), States::ExtremeKeys(Vec::new()))
+                let states = match input_type {
+                    ColumnType::Decimal { .. } | ColumnType::UInt64 => States::ExtremeKeys(Vec::new()),
+                    _ => States::NarrowExtremeKeys(Vec::new()),
+                };
+                (input_type.clone(), states)
             }
             AggregateFunction::Sum | AggregateFunction::Avg => {
                 let data_type = input_type.to_arrow();
@@ -126,7 +133,7 @@ impl Accumulator {
             (States::IntegerSums(sums), _) => GroupState::add_values(sums, values, group_indices)?,
             (States::FloatSums(sums), _) => GroupState::add_values(sums, values, group_indices)?,
             (States::Moments(moments), _) => GroupState::add_values(moments, values, group_indices)?,
-            (States::ExtremeKeys(_), None) => {
+            (States::ExtremeKeys(_) | States::NarrowExtremeKeys(_), None) => {
                 if let Some((min, max)) = find_min_max(values)? {
                     let extreme = build_array(&self.input_type, [Some(if is_min { &min } else { &max })])?;
                     self.update(&extreme, Some(&[0]), group_count)?;
@@ -134,14 +141,22 @@ impl Accumulator {
             }
             (States::ExtremeKeys(keys), Some(indices)) => {
                 let inversion = -i128::from(is_min);
-                let mut add_key = |group: usize, key: i128| keys[group] = keys[group].max(key ^ inversion);
-                match find_extreme_keys(values, indices, group_count, is_min) {
-                    Some(found) => {
-                        let found =
-                            found.into_iter().enumerate().filter_map(|(group, key)| Some((group, key?)));
-                        found.for_each(|(group, key)| add_key(group, key));
-                    }
-                    None => visit_keys(values, |row, key| add_key(indices[row], key))?,
+                let add_key = |group: usize, key: i128| keys[group] = keys[group].max(key ^ inversion);
+                visit_extreme_keys(values, indices, group_count, is_min, add_key)?;
+            }
+            (States::NarrowExtremeKeys(keys), Some(indices)) => {
+                let inversion = -i64::from(is_min);
+                let narrow_keys = &mut keys[..];
+                let mut needs_wide_keys = false;
+                visit_extreme_keys(values, indices, group_count, is_min, |group, key| {
+                    let key = key as i64 ^ inversion;
+                    needs_wide_keys |= key == NO_NARROW_KEY;
+                    narrow_keys[group] = narrow_keys[group].max(key);
+                })?;
+                if needs_wide_keys {
+                    let widen_key = |key: &i64| if *key == NO_NARROW_KEY { NO_KEY } else { (*key).into() };
+                    self.states = States::ExtremeKeys(keys.iter().map(widen_key).collect());
+                    return self.update(values, group_indices, group_count);
                 }
             }
             (States::ExtremeBytes(extremes), _) => {
@@ -169,7 +184,7 @@ impl Accumulator {
             States::IntegerSums(sums) => merge_states(sums, states, group_indices)?,
             States::FloatSums(sums) => merge_states(sums, states, group_indices)?,
             States::Moments(moments) => merge_states(moments, states, group_indices)?,
-            States::ExtremeKeys(_) | States::ExtremeBytes(_) => {
+            States::ExtremeKeys(_) | States::NarrowExtremeKeys(_) | States::ExtremeBytes(_) => {
                 self.update(states, group_indices, group_count)?
             }
         }
@@ -190,6 +205,12 @@ impl Accumulator {
                 let removed =
                     removed.as_slice().iter().map(|key| (*key != NO_KEY).then_some(key ^ inversion));
                 build_array_from_keys(&self.result_type, removed)
+            }
+            States::NarrowExtremeKeys(keys) => {
+                let inversion = -i64::from(self.function == AggregateFunction::Min);
+                let removed = keys.drain(..group_count);
+                let restore_key = |key: &i64| (*key != NO_NARROW_KEY).then_some((key ^ inversion).into());
+                build_array_from_keys(&self.result_type, removed.as_slice().iter().map(restore_key))
             }
             States::ExtremeBytes(extremes) => extremes.take_values(group_count, &self.result_type),
         }
@@ -250,6 +271,7 @@ impl Accumulator {
             States::FloatSums(sums) => size_of_val(&sums[..]),
             States::Moments(moments) => size_of_val(&moments[..]),
             States::ExtremeKeys(keys) => size_of_val(&keys[..]),
+            States::NarrowExtremeKeys(keys) => size_of_val(&keys[..]),
             States::ExtremeBytes(extremes) => extremes.get_memory_size(),
         }
     }
@@ -262,6 +284,7 @@ impl Accumulator {
             States::FloatSums(sums) => sums.reserve(group_count),
             States::Moments(moments) => moments.reserve(group_count),
             States::ExtremeKeys(keys) => keys.reserve(group_count),
+            States::NarrowExtremeKeys(keys) => keys.reserve(group_count),
             States::ExtremeBytes(extremes) => extremes.reserve_capacity(group_count),
         }
     }
@@ -276,9 +299,27 @@ impl Accumulator {
             States::FloatSums(sums) => extend_states(sums, group_count),
             States::Moments(moments) => extend_states(moments, group_count),
             States::ExtremeKeys(keys) => keys.resize(keys.len().max(group_count), NO_KEY),
+            States::NarrowExtremeKeys(keys) => keys.resize(keys.len().max(group_count), NO_NARROW_KEY),
             States::ExtremeBytes(extremes) => extremes.reserve_groups(group_count),
         }
     }
+}
+
+/// Calls `visit` with a group and a key, for at least the least or the greatest value of each group.
+#[inline(always)]
+fn visit_extreme_keys(
+    values: &ArrayRef,
+    group_indices: &[usize],
+    group_count: usize,
+    is_min: bool,
+    mut visit: impl FnMut(usize, i128),
+) -> Result<()> {
+    let Some(keys) = find_extreme_keys(values, group_indices, group_count, is_min) else {
+        return visit_keys(values, |row, key| visit(group_indices[row], key));
+    };
+    let keys = keys.into_iter().enumerate().filter_map(|(group, key)| Some((group, key?)));
+    keys.for_each(|(group, key)| visit(group, key));
+    Ok(())
 }
 
 fn check_array_type(array: &ArrayRef, expected: &ColumnType) -> Result<()> {

@@ -1,7 +1,8 @@
 //! Assigns consecutive indices to the distinct combinations of group keys.
 //!
 //! The keys of a row are packed into a few 64-bit words, in which a string is the index of its interned value.
-//! One hash lookup of those words then finds the group, whatever the number of keys.
+//! One hash lookup of those words then finds the group, whatever the number of keys. Null flags that do not fit those words
+//! get another, which rows have only once a key has been null.
 
 use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array};
 use arrow::buffer::BooleanBuffer;
@@ -133,7 +134,7 @@ fn are_words_equal(left: &[u64], right: &[u64]) -> bool {
 impl GroupTable {
     pub fn new(key_types: &[ColumnType]) -> Self {
         let mut used_bits = Vec::new();
-        let create_key = |column_type: &ColumnType| {
+        let allocate_field = |column_type: &ColumnType| {
             let bit_count = match column_type {
                 ColumnType::String | ColumnType::Binary => None,
                 ColumnType::Boolean => Some(1),
@@ -141,20 +142,22 @@ impl GroupTable {
                 ColumnType::Float32 => Some(64),
                 _ => column_type.to_arrow().primitive_width().map(|width| width as u32 * 8),
             };
-            let field = BitField::allocate(&mut used_bits, bit_count.unwrap_or(32));
-            let values = match bit_count {
-                Some(_) => {
-                    KeyValues::Fixed { null_flag: BitField::allocate(&mut used_bits, 1), pending: None }
-                }
-                None => KeyValues::Variable(Interner::new()),
+            (BitField::allocate(&mut used_bits, bit_count.unwrap_or(32)), bit_count.is_some())
+        };
+        let fields = Vec::from_iter(key_types.iter().map(allocate_field));
+        let width = used_bits.len();
+        let create_key = |(column_type, (field, is_fixed)): (&ColumnType, _)| {
+            let values = match is_fixed {
+                true => KeyValues::Fixed { null_flag: BitField::allocate(&mut used_bits, 1), pending: None },
+                false => KeyValues::Variable(Interner::new()),
             };
             Key { column_type: column_type.clone(), field, values }
         };
-        let keys = key_types.iter().map(create_key).collect();
-        let rows_until_cache = (used_bits.len() == 1).then_some(MIN_CACHED_ROW_COUNT);
+        let keys = key_types.iter().zip(fields).map(create_key).collect();
+        let rows_until_cache = (width == 1).then_some(MIN_CACHED_ROW_COUNT);
         Self {
             keys,
-            width: used_bits.len(),
+            width,
             index: HashIndex::default(),
             words: Vec::new(),
             cache: None,
@@ -272,7 +275,26 @@ impl GroupTable {
         Ok(groups.into_iter().map(fill_group).collect())
     }
 
+    /// Appends a word for null flags to each row. The groups keep their indices.
+    #[cold]
+    fn widen_rows(&mut self) {
+        let words = std::mem::take(&mut self.words);
+        let rows = words.chunks_exact(self.width).flat_map(|row| row.iter().copied().chain([0])).collect();
+        self.width += 1;
+        self.index = HashIndex::default();
+        self.cache = None;
+        self.rows_until_cache = None;
+        self.intern_rows::<0>(rows);
+    }
+
     fn assign_hashed_groups(&mut self, row_count: usize) -> Result<Vec<usize>> {
+        let needs_flag = |key: &Key, width: usize| {
+            matches!(&key.values, KeyValues::Fixed { null_flag, pending: Some(array) }
+                if null_flag.word >= width && array.null_count() > 0)
+        };
+        while self.keys.iter().any(|key| needs_flag(key, self.width)) {
+            self.widen_rows();
+        }
         let mut rows = vec![0; row_count * self.width];
         for Key { field, values, .. } in &mut self.keys {
             match values {
@@ -358,14 +380,18 @@ impl GroupTable {
                 }
             }
         }
-        if let Some(cache) = &self.cache {
-            return Ok(cache.find_groups(&self.words, &rows).collect());
+        let mut groups = match (&self.cache, width) {
+            (Some(cache), _) => cache.find_groups(&self.words, &rows).collect(),
+            (None, 1) => self.find_rows::<1>(&rows),
+            (None, 2) => self.find_rows::<2>(&rows),
+            (None, _) => self.find_rows::<0>(&rows),
+        };
+        for (key, array) in self.keys.iter().zip(keys) {
+            if matches!(key.values, KeyValues::Fixed { null_flag, .. } if null_flag.word >= width) {
+                visit_null_rows(array, |row| groups[row] = u32::MAX);
+            }
         }
-        Ok(match width {
-            1 => self.find_rows::<1>(&rows),
-            2 => self.find_rows::<2>(&rows),
-            _ => self.find_rows::<0>(&rows),
-        })
+        Ok(groups)
     }
 
     fn find_rows<const WIDTH: usize>(&self, rows: &[u64]) -> Vec<u32> {
@@ -393,8 +419,8 @@ impl GroupTable {
                 take_values(&interner.into_array(&column_type)?, &indices)
             }
             KeyValues::Fixed { null_flag, .. } => {
-                let has_nulls =
-                    rows().fold(0, |flags, row| flags | row[null_flag.word]) >> null_flag.shift & 1 == 1;
+                let has_nulls = null_flag.word < self.width
+                    && rows().fold(0, |flags, row| flags | row[null_flag.word]) >> null_flag.shift & 1 == 1;
                 let nulls = has_nulls.then(|| rows().map(|row| null_flag.read_word(row) == 0).collect());
                 if field.bit_count > 64 {
                     let keys =
@@ -446,7 +472,9 @@ fn pack_values(
     null_flag: BitField,
     array: &dyn Array,
 ) -> Result<()> {
-    visit_null_rows(array, |row| rows[row * width + null_flag.word] |= 1 << null_flag.shift);
+    if null_flag.word < width {
+        visit_null_rows(array, |row| rows[row * width + null_flag.word] |= 1 << null_flag.shift);
+    }
     if field.bit_count > 64 {
         return visit_keys(array, |row, key| {
             rows[row * width + field.word..][..2].copy_from_slice(&[key as u64, (key >> 64) as u64]);

@@ -13,3 +13,4 @@ mod model;
 mod page_limits;
 mod pruning;
 mod ungrouped_rows;
+mod widening;
