@@ -137,15 +137,36 @@ a join with 99,000 keys 0.95, with 101,000 keys 3.1.
 | A percentile of 8 groups | 2.0 to 2.1 | 1.5 | 1.0 | A lookup of a string column is evaluated for each entry of its dictionary. Hashing each row was 30%. |
 | Top 10 of 160,000 shipments | 3.5 | 3.3 | 1.2 | The same probe |
 
-The last misses the aim of twice DuckDB's time. Over half of it is cache misses in the hash table and the states: a thread's 45,000 groups take 3 MB, because a 64-bit key with its null flag
-has 16 bytes, and so has each `min` and `max`.
+Over half of the last was cache misses in the hash table and the states: a thread's 45,000 groups took 3 MB, because a 64-bit key with its null flag had 16 bytes, and so had each `min` and `max`.
+Both now have 8 until a value needs more. Runs one after another did not show a gain through the machine's noise (3.3 before; 3.3 and 3.6 after). So two clusters ran the query at once on the same cores, five times each:
+3.46 without either change, and 2.74 with both. The join with 99,000 keys took 2.91 and 2.76.
+
+Both still miss the aim of twice DuckDB's time, at 2.0 to 3.1 and 2.1 to 4.2 times under that load. A fifth of the join is the kernel zeroing the pages that a node's new threads touch.
+
+### Why four times the nodes are not three times as fast
+
+The twenty queries on 3 and on 12 nodes with two threads each. The machine was too busy for wall times, so this is CPU time, the lesser of two runs. Both clusters shared 6 cores, which
+inflates the cache misses of the larger one by an unknown amount. The bound is half the CPU time of the busiest node, plus the client's.
+
+| Geometric mean of the twenty | 3 nodes | 12 nodes |
+|---|---|---|
+| Speedup of the bound | 1 | 1.67; the best query 3.3 |
+| CPU time of all nodes | 1 | 1.63: 1.1 to 1.5 for windows, 2 for the shortest groupings, 2.8 for a join that broadcasts 820,000 rows to each node |
+| The busiest node over the mean | 1.17 | 1.45 |
+| The client's share of the bound | | 17%, or 8 to 95 ms |
+
+No one part is serial. Each node pays for its threads, their new pages, its plan, its own copy of each group and of a broadcast table, while its share of the scan shrinks to 1.7 million rows. Two queries read
+so few rows that they cannot gain at all, so the other 18 would need 3.4.
+
+Some of the imbalance was the greedy assignment, which can give a node three of 24 containers. Chains of moves between replicas now remove that; its gain has not been measured. A stripe still has whole blocks,
+and a thread has about three.
 
 ## Next steps
 
-1. Keys and extremes of 8 bytes, and a typed state for [`arg_max`](ungrouped-rows.md#what-stands-in-the-way).
+1. A typed state for [`arg_max`](ungrouped-rows.md#what-stands-in-the-way).
 2. Copying is the largest cost that remains. Scatter rows straight into per-partition buffers, and keep strings as dictionary codes through the exchange and the sort.
 3. Over 100,000 keys prune only by their range.
-4. Measure the speedup on separate machines, and trace a stage's fixed time.
+4. Measure the speedup on separate machines. Keep a node's threads and their heaps between queries, and divide blocks between stripes.
 5. A join with a column of polygons runs in the client, and tests each point against each box. A grid of the boxes would give it a key.
 6. Exchanges do not read [cached aggregates](cached-aggregates.md).
 

@@ -1,6 +1,6 @@
 //! Divides the work of a stage into units, and assigns them to nodes.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 
 use restow_types::NodeId;
@@ -13,6 +13,8 @@ const MIN_SLICE_BYTES: u64 = 512 << 10;
 const SOURCE_BYTES: Range<u64> = 32 << 10..128 << 10;
 /// With this many slices, each thread of a node has some.
 const SLICES_PER_NODE: u64 = 8;
+/// Bounds the time for balancing the containers of a stage, to a few milliseconds.
+const MAX_EXAMINED_MOVE_COUNT: usize = 100_000;
 
 /// Returns the size at which a slice of an input of `byte_count` ends.
 pub(super) fn compute_slice_bytes(byte_count: u64, source_count: usize, node_count: usize) -> u64 {
@@ -54,7 +56,50 @@ pub(super) fn assign_containers(units: &[(u64, &[NodeId])], node_count: usize) -
         previous = Some((node, candidates));
         nodes.push(node);
     }
+    balance_units(units, &mut nodes, loads);
     nodes
+}
+
+/// Lowers the greatest load while a chain of moves can: a unit leaves that node, and each node that would then be as loaded
+/// passes on one of its own.
+fn balance_units(units: &[(u64, &[NodeId])], nodes: &mut [NodeId], mut loads: HashMap<NodeId, u64>) {
+    let mut node_units: HashMap<NodeId, Vec<usize>> = HashMap::new();
+    nodes.iter().enumerate().for_each(|(index, node)| node_units.entry(*node).or_default().push(index));
+    let mut examined_count = 0;
+    while let Some((max_load, source)) = loads.iter().map(|(node, load)| (*load, *node)).max() {
+        examined_count += loads.len();
+        let get_load = |node: NodeId| loads.get(&node).copied().unwrap_or(0);
+        // For each node in a chain, the unit that it would get.
+        let mut arrivals: HashMap<NodeId, usize> = HashMap::new();
+        let mut queue = VecDeque::from([(source, max_load)]);
+        let mut node = 'search: loop {
+            let Some((node, load)) = queue.pop_front().filter(|_| examined_count < MAX_EXAMINED_MOVE_COUNT)
+            else {
+                return;
+            };
+            for &index in node_units.get(&node).into_iter().flatten().rev() {
+                let (weight, candidates) = units[index];
+                examined_count += candidates.len();
+                for &candidate in candidates.iter().filter(|_| load - weight < max_load) {
+                    if candidate != source && !arrivals.contains_key(&candidate) {
+                        arrivals.insert(candidate, index);
+                        if get_load(candidate) + weight < max_load {
+                            break 'search candidate;
+                        }
+                        queue.push_back((candidate, get_load(candidate) + weight));
+                    }
+                }
+            }
+        };
+        while let Some(&index) = arrivals.get(&node) {
+            let previous = std::mem::replace(&mut nodes[index], node);
+            *loads.entry(node).or_default() += units[index].0;
+            *loads.entry(previous).or_default() -= units[index].0;
+            node_units.entry(node).or_default().push(index);
+            node_units.entry(previous).or_default().retain(|other| *other != index);
+            node = previous;
+        }
+    }
 }
 
 /// Returns one of `nodes` for each weight. The heaviest are assigned first.
@@ -100,5 +145,21 @@ mod tests {
         assert!(nodes.chunks(4).filter(|group| group.iter().all(|node| *node == group[0])).count() >= 110);
         let count_units = |id| nodes.iter().filter(|node| **node == NodeId(id)).count();
         assert!((0..12).map(count_units).all(|count| (36..=44).contains(&count)));
+    }
+
+    #[test]
+    fn two_containers_for_each_node_are_divided_evenly() {
+        for step in 1..12 {
+            let list_replicas =
+                |index: u32| [index * index + 3, index * step + 7, index / 2].map(|id| NodeId(id % 12));
+            let replicas = Vec::from_iter((0..24).map(list_replicas));
+            let units = Vec::from_iter(replicas.iter().map(|replicas| (10, &replicas[..])));
+            let nodes = assign_containers(&units, 12);
+            assert!(units.iter().zip(&nodes).all(|((_, replicas), node)| replicas.contains(node)));
+            assert!(
+                (0..12).all(|id| nodes.iter().filter(|node| **node == NodeId(id)).count() == 2),
+                "{nodes:?}"
+            );
+        }
     }
 }
