@@ -40,6 +40,16 @@ busy machine, 0.6 CPU seconds a query, a timeout of 5 s, and one run of 7.5 s fo
 
 With 2 clients the closed loop itself had rejections (390 in 5 s with an eighth, 26 with a quarter), although its median query took at most a quarter of the timeout.
 
+`bench/measure_dashboards.py` repeats this with a release build, 6 nodes and 1 CPU second a query. It ran twice with the same rule, on 8 cores of a machine with four times as many busy threads as cores:
+
+| Run | Closed loop of 8 queries | At 5 times, 2 clients | 8 clients |
+|---|---|---|---|
+| Beside a compiler with the same share of the machine | 4.0 a second | 48% | 40% |
+| Without it | 4.2 a second, on 4.1 cores | 131%, on 4.6 cores | 121%, on 4.4 cores |
+
+No admitted query timed out in either. In the second, the nodes spent no more CPU time for each answer than in the closed loop, so rejections wasted little. But the cores that they got
+changed from minute to minute, and the first run did not record them. So neither run decides whether the aim holds; that needs an idle machine.
+
 ## Exchanges
 
 A node rejects the first task of a query if the exchanges that wait for one of its four permits, times the mean time for which recent ones held a permit, exceed 40% of the
