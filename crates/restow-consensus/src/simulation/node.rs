@@ -187,9 +187,7 @@ impl<W: Workload> World<W> {
             node.has_bad_disk &= status.non_voting_reason.is_some();
             process.status = status;
         }
-        if let Some((_, voter_log)) = effects.voter_logs.into_iter().next_back() {
-            process.voter_log = voter_log;
-        }
+        let new_voter_log = effects.voter_logs.into_iter().next_back().map(|(_, voter_log)| voter_log);
         if let Some(batch) = effects.write_batch {
             if self.bug == Some(InjectedBug::AcknowledgeBeforeSync) {
                 process.core.complete_writes(batch.sequence);
@@ -218,6 +216,11 @@ impl<W: Workload> World<W> {
             self.send_message(index, to, message)?;
         }
         self.check_applied_state(index)?;
+        if let Some(voter_log) = new_voter_log {
+            // Readers see an applied state at once, and the replica's new report only at the end of the flush.
+            self.check_quorum_reads()?;
+            self.nodes[index].process.as_mut().expect("a flush stops no process").voter_log = voter_log;
+        }
         self.check_quorum_reads()?;
         effects.outcomes.into_iter().try_for_each(|(id, outcome)| self.check_outcome(index, id, outcome))
     }
