@@ -1,13 +1,16 @@
 //! Calls the leader of a Raft group, through redirects and failovers.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use restow_types::{Error, ErrorCode, ErrorKind, GroupId, NodeId, Result};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 
+use crate::leader_search::SearchMember;
 use crate::{Attempt, CallError, Channel, ConnectionPool, FailoverPolicy, Hedge, NodeOrder, Request};
 
 /// After this long without a response, another replica is asked too. A follower redirects, which is cheap, and
@@ -23,6 +26,10 @@ pub(crate) struct CallProgress {
     last_error: Mutex<Option<Error>>,
     /// Notified when an attempt stalls, or as many have failed as there are replicas.
     is_delayed: Notify,
+    /// Set at the first redirect, or once another call of the group has had one.
+    search: SetOnce<Arc<SearchMember>>,
+    /// The nodes that have an attempt in flight.
+    running_nodes: Mutex<Vec<NodeId>>,
 }
 
 impl ConnectionPool {
@@ -83,7 +90,9 @@ impl ConnectionPool {
     }
 
     pub fn record_leader(&self, group: GroupId, node: NodeId) {
-        self.leader_hints.write().insert(group, node);
+        if self.leader_hints.write().insert(group, node) != Some(node) {
+            self.leader_searches.report_new_leader(group);
+        }
     }
 
     /// Lets a caller tell a request that it has abandoned before sending it from one that may have arrived.
@@ -100,6 +109,36 @@ impl ConnectionPool {
         progress: &CallProgress,
     ) -> Result<(R::Response, NodeId)> {
         self.discover_nodes(replicas).await;
+        loop {
+            // Erasing its type keeps the futures of the callers within the compiler's recursion limit.
+            let rounds = self.run_rounds(group, replicas, request, deadline, progress).boxed();
+            tokio::select! {
+                biased;
+                result = rounds => return result,
+                () = self.wait_for_new_leader(progress) => progress.running_nodes.lock().clear(),
+            }
+        }
+    }
+
+    /// Completes when another call has found a new leader, and no responsive node has this call.
+    async fn wait_for_new_leader(&self, progress: &CallProgress) {
+        let search = progress.search.wait().await;
+        loop {
+            search.wait_for_new_leader().await;
+            if progress.running_nodes.lock().iter().all(|node| self.is_suspected(*node)) {
+                return;
+            }
+        }
+    }
+
+    async fn run_rounds<R: Request>(
+        &self,
+        group: GroupId,
+        replicas: &[NodeId],
+        request: &R,
+        deadline: Instant,
+        progress: &CallProgress,
+    ) -> Result<(R::Response, NodeId)> {
         let cached_leader = self.leader_hints.read().get(&group).copied();
         let policy = FailoverPolicy {
             order: NodeOrder::AsListed,
@@ -127,7 +166,7 @@ impl ConnectionPool {
             if is_hedge {
                 progress.is_delayed.notify_one();
             }
-            let result = self.attempt_call(node, request, &progress.unresolved_count).await;
+            let result = self.attempt_call_unless_redirected(group, node, request, progress).await;
             result.inspect_err(|error| {
                 let mut last_error = progress.last_error.lock();
                 if last_error.is_none() || !matches!(error, CallError::NotLeader { .. }) {
@@ -140,6 +179,32 @@ impl ConnectionPool {
             self.record_leader(group, node);
         }
         Ok((response, node))
+    }
+
+    async fn attempt_call_unless_redirected<R: Request>(
+        &self,
+        group: GroupId,
+        node: NodeId,
+        request: &R,
+        progress: &CallProgress,
+    ) -> Result<R::Response, CallError> {
+        let join_search_if = |is_needed: bool| {
+            if is_needed && !progress.search.initialized() {
+                _ = progress.search.set(self.leader_searches.join_search(group, R::METHOD));
+            }
+            progress.search.get()
+        };
+        let search = join_search_if(self.leader_searches.is_running(group));
+        if let Some(redirect) = search.and_then(|search| search.find_redirect(node, Instant::now())) {
+            return Err(redirect);
+        }
+        progress.running_nodes.lock().push(node);
+        let result = self.attempt_call(node, request, &progress.unresolved_count).await;
+        progress.running_nodes.lock().retain(|running| *running != node);
+        if let Some(search) = join_search_if(matches!(result, Err(CallError::NotLeader { .. }))) {
+            search.record_result(node, &result, Instant::now());
+        }
+        result
     }
 
     async fn attempt_call<R: Request>(

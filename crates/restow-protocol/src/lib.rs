@@ -11,6 +11,7 @@ mod deletion_cache;
 mod discovery;
 mod failover;
 mod leader;
+mod leader_search;
 mod node_settings;
 pub mod page_payload;
 mod peers;

@@ -24,6 +24,12 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const OUTAGE_DIVISOR: u32 = 8;
 const MAX_CLIENT_RECONNECT_DELAY: Duration = Duration::from_secs(1);
 const MAX_NODE_RECONNECT_DELAY: Duration = Duration::from_millis(200);
+/// A connection that fails after this long may have cost a saturated node a handshake. A rejected one costs nothing.
+const MIN_TIMED_OUT_DURATION: Duration = Duration::from_secs(1);
+/// After such a failure, no channel reconnects for up to half of the outage so far. The limit is this delay for each
+/// node past the first few, so that the handshakes that all processes offer to one node do not grow with the cluster.
+const TIMEOUT_DELAY_PER_NODE: Duration = Duration::from_millis(25);
+const UNDELAYED_NODE_COUNT: usize = 32;
 /// A client reconnects to one of its nodes that are down in each such interval, however many there are.
 const DOWN_PEER_RECONNECT_INTERVAL: Duration = Duration::from_millis(250);
 /// Bounds the connections that a process opens only for a ping while its scans' connection is open.
@@ -64,6 +70,8 @@ pub(crate) struct Peer {
     addresses: tokio::sync::Mutex<Option<Arc<[SocketAddr]>>>,
     /// Set when a connection fails, and cleared when one is established. It has the time of the first failure.
     pub failed_channel: Mutex<Option<(Channel, Instant)>>,
+    /// The least time from the failure of a connection to the next one. It is zero unless the latest has timed out.
+    min_reconnect_delay: Mutex<Duration>,
     pub probe: Probe,
     pub route: Mutex<Route>,
     /// Whether a user of the pool has needed the node since its route was last checked. A check makes other nodes
@@ -82,6 +90,7 @@ impl Peer {
             entry,
             addresses: Default::default(),
             failed_channel: Mutex::default(),
+            min_reconnect_delay: Mutex::default(),
             probe: Probe::default(),
             route: Mutex::default(),
             is_needed: AtomicBool::new(false),
@@ -106,6 +115,23 @@ impl Peer {
 
     pub fn has_failed(&self) -> bool {
         self.failed_channel.lock().is_some() || self.probe.is_unresponsive()
+    }
+
+    fn clear_failure(&self) {
+        *self.failed_channel.lock() = None;
+        *self.min_reconnect_delay.lock() = Duration::ZERO;
+    }
+
+    /// Returns the connection in `slot`, unless it failed at least `delay` ago and no timeout demands a longer pause.
+    fn find_connection<'a>(
+        &self,
+        slot: &'a Option<(Arc<Connection>, AbortHandle)>,
+        delay: Duration,
+    ) -> Option<&'a Arc<Connection>> {
+        let (connection, _) = slot.as_ref()?;
+        let is_recent =
+            |time: tokio::time::Instant| time.elapsed() < delay.max(*self.min_reconnect_delay.lock());
+        connection.get_failure_time().is_none_or(is_recent).then_some(connection)
     }
 
     pub fn has_connection(&self, channel: Channel) -> bool {
@@ -136,7 +162,7 @@ impl Peer {
     /// Fails the calls in flight, so that their retries use the current route.
     pub fn reset_connections(&self) {
         self.close_connections(&format!("the route to node {} has changed", self.entry.name));
-        *self.failed_channel.lock() = None;
+        self.clear_failure();
     }
 
     fn close_connections(&self, cause: &str) {
@@ -190,7 +216,7 @@ impl Peers {
         let max_delay =
             if self.credentials.is_client() { MAX_CLIENT_RECONNECT_DELAY } else { MAX_NODE_RECONNECT_DELAY };
         let delay = (failure_time.elapsed() / OUTAGE_DIVISOR).clamp(RECONNECT_DELAY, max_delay);
-        let is_due = find_connection(&peer.connections[channel as usize].lock(), delay).is_none();
+        let is_due = peer.find_connection(&peer.connections[channel as usize].lock(), delay).is_none();
         let is_paced = || self.credentials.is_client() && peer.route.lock().is_down;
         if is_due && (!is_paced() || self.down_peer_reconnect_budget.try_spend(Instant::now())) {
             self.reconnect_after(peer, channel, delay);
@@ -245,7 +271,7 @@ impl Peers {
         delay: Duration,
     ) -> Arc<Connection> {
         let mut slot = peer.connections[channel as usize].lock();
-        if let Some(connection) = find_connection(&slot, delay) {
+        if let Some(connection) = peer.find_connection(&slot, delay) {
             return Arc::clone(connection);
         }
         let is_measured = channel == Channel::Scan && self.credentials.is_client();
@@ -263,13 +289,9 @@ impl Peers {
     }
 }
 
-/// Returns the connection in `slot`, unless it failed at least `delay` ago.
-fn find_connection(
-    slot: &Option<(Arc<Connection>, AbortHandle)>,
-    delay: Duration,
-) -> Option<&Arc<Connection>> {
-    let (connection, _) = slot.as_ref()?;
-    connection.get_failure_time().is_none_or(|time| time.elapsed() < delay).then_some(connection)
+/// Returns the longest pause after a connection that has timed out.
+fn compute_timeout_delay(outage_duration: Duration, node_count: usize) -> Duration {
+    (outage_duration / 2).min(TIMEOUT_DELAY_PER_NODE * node_count.saturating_sub(UNDELAYED_NODE_COUNT) as u32)
 }
 
 async fn run_connection(
@@ -284,13 +306,14 @@ async fn run_connection(
     let first_hop = forwarder.as_ref().unwrap_or(&peer);
     // A slow name server says nothing about the node, so the lookup precedes the connection's timeout.
     let resolution = first_hop.resolve_address().await;
+    let start_time = Instant::now();
     let is_established = AtomicBool::new(false);
     let connect = async {
         resolution?;
         let stream =
             open_stream(&peer, forwarder.as_deref(), &credentials, channel == Channel::SingleScan).await?;
         is_established.store(true, Ordering::Relaxed);
-        *peer.failed_channel.lock() = None;
+        peer.clear_failure();
         peer.route.lock().is_down = false;
         Ok(stream)
     };
@@ -309,6 +332,8 @@ async fn run_connection(
     {
         *addresses = None;
     }
+    let has_timed_out = start_time.elapsed() >= MIN_TIMED_OUT_DURATION;
+    let node_count = peers.upgrade().filter(|_| has_timed_out).map_or(0, |peers| peers.count_peers());
     let is_new_failure = {
         // After a change of the route, the failure says nothing about the new one.
         let slot = peer.connections[channel as usize].lock();
@@ -317,6 +342,9 @@ async fn run_connection(
         }
         let mut failed_channel = peer.failed_channel.lock();
         let failure_time = failed_channel.map_or_else(Instant::now, |(_, time)| time);
+        // The jitter spreads the processes, which have all seen the node fail at once.
+        *peer.min_reconnect_delay.lock() =
+            compute_timeout_delay(failure_time.elapsed(), node_count).mul_f64(rand::random_range(0.5..1.0));
         failed_channel.replace((channel, failure_time)).is_none()
     };
     connection.close(cause.with_context(format_args!("node {name} at {address}")));
@@ -336,5 +364,22 @@ impl Drop for Peers {
             peer.route.lock().forwarder = None;
             peer.close_connections("the connection pool was dropped");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lasting_reconnects_of_all_nodes_to_a_saturated_one_do_not_grow_with_the_cluster() {
+        let outage_duration = Duration::from_secs(60);
+        for node_count in [3, 32, 120, 460, 1000] {
+            assert_eq!(compute_timeout_delay(Duration::ZERO, node_count), Duration::ZERO);
+            let interval = MIN_TIMED_OUT_DURATION + compute_timeout_delay(outage_duration, node_count);
+            let rate = node_count as f64 / interval.as_secs_f64();
+            assert!(rate < 40.0, "{rate} connections a second from {node_count} nodes");
+        }
+        assert_eq!(compute_timeout_delay(outage_duration, UNDELAYED_NODE_COUNT), Duration::ZERO);
     }
 }

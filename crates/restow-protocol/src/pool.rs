@@ -12,6 +12,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::discovery::Discovery;
+use crate::leader_search::LeaderSearches;
 use crate::peers::{Peer, Peers};
 use crate::table_handle::ScanCount;
 use crate::transport::Connection;
@@ -28,6 +29,7 @@ pub struct ConnectionPool {
     pub(crate) peers: Arc<Peers>,
     pub(crate) discovery: Discovery,
     pub(crate) leader_hints: RwLock<HashMap<GroupId, NodeId>>,
+    pub(crate) leader_searches: LeaderSearches,
     pub(crate) scan_count: ScanCount,
     pub(crate) loads: NodeLoads,
 }
@@ -39,6 +41,7 @@ impl ConnectionPool {
             peers: Peers::new(credentials, nodes),
             discovery: Discovery::new(nodes),
             leader_hints: RwLock::default(),
+            leader_searches: LeaderSearches::default(),
             scan_count: ScanCount::default(),
             loads: NodeLoads::new(LoadConfig::for_node_count(nodes.len())),
         }

@@ -22,6 +22,10 @@ const LATENCY_HALF_VALUE_AGE: Duration = Duration::from_secs(2);
 /// A node that was late or has failed is the last choice for this long.
 const PENALTY_PERIOD: Duration = Duration::from_millis(200);
 
+/// A node whose call takes this long is queueing its calls. It counts as slow for this many times that duration.
+const SLOW_CALL_DURATION: Duration = Duration::from_millis(50);
+const SLOW_PERIOD_FACTOR: u32 = 30;
+
 /// How a reader chooses the nodes that it asks.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Preference {
@@ -83,6 +87,20 @@ impl CallHistory {
         let history = self.state.lock().nodes.get(&node).copied().unwrap_or_default();
         let wait = history.waiting_time.map_or(Duration::ZERO, |time| time.elapsed());
         wait.max(history.last_duration) > self.get_hedge_delay()
+    }
+
+    /// Returns whether `node` is late and has yet to answer a call, so that another would only lengthen its queue.
+    pub fn is_backlogged(&self, node: NodeId) -> bool {
+        self.is_late(node) && self.state.lock().nodes.get(&node).is_some_and(|it| it.running_count > 0)
+    }
+
+    /// Unlike [`Self::is_late`], this does not adapt to reads that are all slow.
+    pub fn was_slow_lately(&self, node: NodeId, now: Instant) -> bool {
+        let history = self.state.lock().nodes.get(&node).copied().unwrap_or_default();
+        let period = history.last_duration.min(MAX_HEDGE_DELAY) * SLOW_PERIOD_FACTOR;
+        history.waiting_time.is_some_and(|time| now >= time + SLOW_CALL_DURATION)
+            || history.last_duration >= SLOW_CALL_DURATION
+                && history.latency.is_some_and(|(_, end_time)| now < end_time + period)
     }
 
     pub fn estimate_latency(&self, node: NodeId) -> Option<Duration> {
@@ -186,6 +204,25 @@ mod tests {
             counts[nodes[0].0 as usize] += 1;
         }
         counts
+    }
+
+    #[test]
+    fn a_node_counts_as_slow_in_proportion_to_its_latest_call() {
+        let history = CallHistory::new(Preference::LowLatency);
+        let now = Instant::now();
+        let is_slow_after = |duration_ms, pause_ms| {
+            let last_duration = Duration::from_millis(duration_ms);
+            let node =
+                NodeHistory { last_duration, latency: Some((last_duration, now)), ..Default::default() };
+            history.state.lock().nodes.insert(NodeId(1), node);
+            history.was_slow_lately(NodeId(1), now + Duration::from_millis(pause_ms))
+        };
+        assert!(!is_slow_after(10, 0));
+        assert!(is_slow_after(100, 2000) && !is_slow_after(100, 4000));
+        assert!(is_slow_after(1000, 20_000) && !is_slow_after(60_000, 40_000));
+        assert!(!history.is_backlogged(NodeId(1)));
+        let _call = history.start_call(NodeId(1));
+        assert!(history.is_backlogged(NodeId(1)));
     }
 
     #[tokio::test]

@@ -1,7 +1,7 @@
 //! Lets a node with few queries ask the voters itself, which saves them the hop to a relay and its pacing.
 //!
 //! Each node has an equal share of the leader's budget. One whose queries need more reads than that uses none of it,
-//! so a busy cluster leaves the voters to the roots.
+//! so a busy cluster leaves the voters to the roots. So does a slow leader.
 
 use std::time::{Duration, Instant};
 

@@ -115,6 +115,7 @@ impl QuorumReader {
     }
 
     /// The leader answers soonest while an entry is in flight, so it is asked even if it was late, with one voter more.
+    /// But a late voter gets one call of this reader at a time while the others are a majority, and no hedge.
     fn plan_calls(&self, pool: &ConnectionPool, witness: Option<NodeId>, is_leader_late: bool) -> CallPlan {
         let (mut nodes, leader) = {
             let membership = self.membership.lock();
@@ -127,13 +128,26 @@ impl QuorumReader {
         first_nodes.append(&mut nodes);
         let has_spare = self.asks_spare_voter(first_nodes.len())
             || leader.is_some_and(|leader| self.history.is_penalized(leader));
+        let majority_count = first_nodes.len() / 2 + 1;
+        let prompt_nodes = Vec::from_iter(
+            first_nodes.iter().copied().filter(|it| Some(*it) == witness || !self.history.is_backlogged(*it)),
+        );
+        if prompt_nodes.iter().filter(|node| !pool.is_suspected(**node)).count() >= majority_count {
+            first_nodes = prompt_nodes;
+        }
         let spare_count = usize::from(has_spare) + usize::from(is_leader_late && leader.is_some());
         CallPlan {
-            first_count: first_nodes.len() / 2 + 1 + spare_count,
+            first_count: majority_count + spare_count,
             hedge_count: first_nodes.len(),
             hedge_delay: self.history.get_hedge_delay(),
             nodes: first_nodes,
         }
+    }
+
+    /// Returns whether the leader should get no read that a relay can serve.
+    pub fn is_leader_slow(&self) -> bool {
+        let leader = self.membership.lock().leader;
+        leader.is_some_and(|leader| self.history.was_slow_lately(leader, Instant::now()))
     }
 
     fn asks_spare_voter(&self, voter_count: usize) -> bool {

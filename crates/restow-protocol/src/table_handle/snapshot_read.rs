@@ -282,6 +282,7 @@ impl TableHandle {
         }
         let is_direct = known_version.is_some()
             && self.tree_member.as_ref().is_some_and(|it| it.direct_reads.claim_read(Instant::now()))
+            && !self.quorum.is_leader_slow()
             && self.reaches_majority();
         if is_node
             && !is_direct

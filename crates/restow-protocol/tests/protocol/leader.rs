@@ -1,11 +1,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use restow_protocol::{ConnectionPool, HandlerError, Router};
 use restow_types::{Error, ErrorKind, GroupId, NodeId, Result};
 
-use crate::fixtures::{TestServer, create_client_pool, define_request, get_distant_deadline};
+use crate::fixtures::{TestServer, create_client_pool, define_request, get_distant_deadline, wait_until};
 
 define_request!(Write(()) -> (), read_only: false);
 
@@ -85,11 +86,34 @@ async fn a_paused_or_dead_leader_is_replaced_during_the_call() {
         }
         // The followers elect a leader only after both have been woken by the caller.
         let elect = async {
-            crate::fixtures::wait_until(|| group.get_call_counts()[1..].iter().all(|count| *count > 1)).await;
+            wait_until(|| group.get_call_counts()[1..].iter().all(|count| *count > 1)).await;
             group.set_leader(NodeId(3));
         };
         assert_eq!(tokio::join!(group.call_leader(get_distant_deadline()), elect).0, Ok(NodeId(3)));
     }
+}
+
+#[tokio::test]
+async fn calls_without_a_leader_share_one_poll_and_all_find_the_next_leader() {
+    const CALL_COUNT: usize = 100;
+    const POLL_COUNT: usize = 24;
+    let group = ScriptedGroup::start().await;
+    let count_calls = || group.get_call_counts().iter().sum::<usize>();
+    let calls = async {
+        // Each later call starts once every replica has sent a redirect.
+        wait_until(|| group.get_call_counts().iter().all(|count| *count > 1)).await;
+        join_all((0..CALL_COUNT).map(|_| group.call_leader(get_distant_deadline()))).await
+    };
+    let elect = async {
+        wait_until(|| count_calls() >= POLL_COUNT).await;
+        let call_count = count_calls();
+        group.set_leader(NodeId(3));
+        call_count
+    };
+    let (first_result, results, call_count) =
+        tokio::join!(group.call_leader(get_distant_deadline()), calls, elect);
+    assert!(results.into_iter().chain([first_result]).all(|result| result == Ok(NodeId(3))));
+    assert!(call_count < CALL_COUNT, "{call_count} redirects for {CALL_COUNT} calls");
 }
 
 #[tokio::test]
