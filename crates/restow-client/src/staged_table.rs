@@ -271,5 +271,24 @@ fn compute_commit_digest(commit: &StatementCommit) -> u64 {
 
 /// No reader sees a staged table, so every outcome before its publication is a failure.
 pub(crate) fn mark_unsubmitted(error: Error) -> Error {
-    if error.kind == ErrorKind::OutcomeUnknown { error.with_kind(ErrorKind::Unavailable) } else { error }
+    if error.kind != ErrorKind::OutcomeUnknown {
+        return error;
+    }
+    let context =
+        "the statement has had no effect, since its new table was not published; while staging that table";
+    error.with_context(context).with_kind(ErrorKind::Unavailable)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unknown_outcome_before_the_publication_says_that_the_statement_had_no_effect() {
+        let error = mark_unsubmitted(Error::outcome_unknown("timed out after the commit was submitted"));
+        assert_eq!(error.kind, ErrorKind::Unavailable);
+        assert!(error.message.starts_with("the statement has had no effect"), "{error}");
+        let conflict = Error::conflict("another commit won");
+        assert_eq!(mark_unsubmitted(conflict.clone()), conflict);
+    }
 }
