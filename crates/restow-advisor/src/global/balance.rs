@@ -36,6 +36,10 @@ const MISSED_REVIEWS_PER_NODE: u32 = 2;
 const MAX_MISSED_REVIEWS: u32 = 20;
 /// It must also have been missing for as long as replacing a node's copies takes, up to this. A restart then costs none.
 const MAX_REPLACEMENT_DELAY: Duration = Duration::from_mins(10);
+/// One review replaces a copy of a failed node for this many live nodes, or this many bytes for each if that is more.
+/// Copying a whole rack's at once would saturate the others, and a node that returns meanwhile keeps the rest.
+const NODES_PER_REPLACEMENT: usize = 8;
+const REPLACED_BYTES_PER_NODE: u64 = 4 << 20;
 /// A new index gets further copies once all but this share of its partitions are built, so a slow node delays only its own.
 const LATE_PARTITION_DIVISOR: usize = 40;
 /// A partition's load is known this long after its last change.
@@ -331,7 +335,17 @@ impl Review<'_> {
     /// Keeps a failed node that has the only copy, since its return is the fastest repair. A node also counts as
     /// failed for each copy that it has no space to fill. Only the largest of a partition's such copies is kept.
     fn replace_failed_nodes(&mut self) {
-        for position in 0..self.partitions.len() {
+        let mut count_budget = self.nodes.len().div_ceil(NODES_PER_REPLACEMENT);
+        let mut byte_budget = self.nodes.len() as u64 * REPLACED_BYTES_PER_NODE;
+        // The new primaries of one review share a pass over the old containers, so they all go first.
+        let needs_promotion = |review: &Self, position: usize| {
+            let partition = &review.partitions[position];
+            let primary = partition.partition.get_primary_node();
+            partition.is_only_complete_copy(primary) && !review.nodes.contains_key(&primary)
+        };
+        let mut positions = self.list_by_copy_load();
+        positions.sort_by_key(|position| !needs_promotion(self, *position));
+        for position in positions {
             let partition = &self.partitions[position];
             let mut nodes = partition.nodes.clone();
             nodes.retain(|node| self.nodes.contains_key(node) && !partition.rejecting_nodes.contains(node));
@@ -344,8 +358,15 @@ impl Review<'_> {
                 if self.add_copy(position) {
                     self.change_nodes(position, |nodes| nodes.retain(|node| !removed_nodes.contains(node)));
                 }
-            } else if !partition.built_nodes.is_empty() {
+            } else if !partition.built_nodes.is_empty()
+                && (count_budget > 0 || byte_budget > 0 || needs_promotion(self, position))
+            {
+                count_budget = count_budget.saturating_sub(1);
+                byte_budget = byte_budget.saturating_sub(partition.byte_count);
                 self.change_nodes(position, |current| *current = nodes);
+            } else if !partition.built_nodes.is_empty() {
+                // No other partition may take the space of the replacement meanwhile.
+                self.byte_count += partition.byte_count * (partition.nodes.len() - nodes.len()) as u64;
             }
         }
     }

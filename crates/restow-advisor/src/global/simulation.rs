@@ -94,6 +94,20 @@ impl Simulation {
         simulation
     }
 
+    /// Gives the nodes racks, and the index for ranges secondary copies of a quarter of its rows.
+    fn shorten_secondary_copies(&mut self, get_rack: impl Fn(&NodeId) -> u32) {
+        self.balancer.racks =
+            (0..NODE_COUNT).map(NodeId).map(|node| (node, get_rack(&node).to_string())).collect();
+        let index = &mut self.indexes.indexes[0];
+        let rows = PrimaryOnlyRows {
+            row_ids: Default::default(),
+            statistics: Default::default(),
+            lineage: Default::default(),
+        };
+        index.primary_only_rows = Some(Arc::new(rows));
+        self.balancer.secondary_shares.insert(index.id, 0.25);
+    }
+
     fn build_copies(&mut self) {
         let partitions = self.indexes.iter_partitions();
         self.built_copies =
@@ -235,6 +249,35 @@ fn a_node_with_large_copies_keeps_them_during_a_restart_and_loses_them_after_min
 }
 
 #[test]
+fn the_primaries_of_a_lost_rack_are_replaced_at_once_and_its_other_copies_a_few_at_a_time() {
+    const RACK_SIZE: u32 = 12;
+    let mut simulation = Simulation::start(0.0);
+    simulation.shorten_secondary_copies(|node| node.0 / RACK_SIZE);
+    simulation.run_reviews(60);
+    simulation.byte_scale = 50_000;
+    // Returns how many partitions with a live copy have a lost one that is primary, and how many another.
+    let count_lost_copies = |simulation: &Simulation| {
+        let mut counts = [0, 0];
+        for (index, partition) in simulation.indexes.iter_partitions() {
+            let lost_count = partition.nodes.iter().filter(|node| node.0 < RACK_SIZE).count();
+            let is_primary = index.primary_only_rows.is_some() && partition.get_primary_node().0 < RACK_SIZE;
+            counts[usize::from(!is_primary)] += usize::from((1..partition.nodes.len()).contains(&lost_count));
+        }
+        counts
+    };
+    simulation.unresponsive_node_count = RACK_SIZE;
+    simulation.run_reviews(19);
+    let [primary_count, other_count] = count_lost_copies(&simulation);
+    assert!(primary_count > 20 && other_count > 20, "{primary_count}, {other_count}");
+    simulation.run_reviews(1);
+    assert_eq!(count_lost_copies(&simulation), [0, other_count]);
+    simulation.run_reviews(1);
+    assert!((1..other_count).contains(&count_lost_copies(&simulation)[1]));
+    simulation.run_reviews(20);
+    assert_eq!(count_lost_copies(&simulation), [0, 0]);
+}
+
+#[test]
 fn a_full_budget_makes_room_for_a_moved_region_and_for_a_hot_point() {
     let mut hot_point_loads = Vec::from_iter(create_zipf_loads(0).into_iter().map(|load| load / 2.0));
     hot_point_loads[PARTITION_COUNT - 1] += TOTAL_LOAD / 2.0;
@@ -332,16 +375,7 @@ fn second_copies_give_up_their_space_before_those_of_a_paused_load() {
 fn short_secondary_copies_give_each_partition_two_racks_and_keep_the_primaries_in_place() {
     let mut simulation = Simulation::start(0.0);
     let get_rack = |node: &NodeId| node.0 % 10;
-    simulation.balancer.racks =
-        (0..NODE_COUNT).map(NodeId).map(|node| (node, get_rack(&node).to_string())).collect();
-    let index = &mut simulation.indexes.indexes[0];
-    let rows = PrimaryOnlyRows {
-        row_ids: Default::default(),
-        statistics: Default::default(),
-        lineage: Default::default(),
-    };
-    index.primary_only_rows = Some(Arc::new(rows));
-    simulation.balancer.secondary_shares.insert(index.id, 0.25);
+    simulation.shorten_secondary_copies(get_rack);
     let list_primaries = |simulation: &Simulation| {
         Vec::from_iter(simulation.indexes.indexes[0].partitions.iter().map(Partition::get_primary_node))
     };

@@ -66,6 +66,14 @@ impl TableRoutes {
         })
     }
 
+    /// Returns whether the secondary copies of `partition` leave out all of `row_ids`.
+    pub fn are_old_rows(&self, partition: &Partition, row_ids: &RowIdSet) -> bool {
+        let mut indexes = self.indexes.indexes.iter();
+        indexes.any(|it| {
+            it.get_partition(partition.id).is_some() && it.list_excluded_rows(false).contains_set(row_ids)
+        })
+    }
+
     /// Returns the containers that secondary copies leave out and that `scan` cannot match.
     pub fn list_pruned_rows(&self, scan: &CompiledScan) -> RowIdSet {
         let indexes = self.indexes.indexes.iter().filter(|index| !may_match_primary_only_rows(index, scan));

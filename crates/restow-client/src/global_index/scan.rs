@@ -135,7 +135,9 @@ impl IndexScan<'_> {
                 continue;
             }
             let primaries: Vec<Partition>;
-            if gap == CoverageGap::Excluded && routes.needs_primary_copy(self.compiled, partitions[0]) {
+            let needs_primary =
+                gap == CoverageGap::Excluded && routes.needs_primary_copy(self.compiled, partitions[0]);
+            if needs_primary {
                 if partitions.iter().any(|partition| pool.is_suspected(partition.get_primary_node())) {
                     gap = CoverageGap::LostCopy;
                 } else {
@@ -145,14 +147,20 @@ impl IndexScan<'_> {
                     partitions = primaries.iter().collect();
                 }
             }
+            // A primary that is catching up after an outage lacks only new rows, and no other copy has its old ones.
+            let accepts_unbuilt_copies = needs_primary || gap != CoverageGap::Excluded;
             let slot = self.client.acquire_scan_slot().await?;
-            let result = self.read_partitions(&routes, partitions.clone(), view, gap).await;
+            let result =
+                self.read_partitions(&routes, partitions.clone(), view, accepts_unbuilt_copies).await;
             slot.release(matches!(&result, Err(Interruption::Error(it)) if it.kind == ErrorKind::Overloaded));
             let error = match result {
                 Ok((replies, remaining_row_ids)) if remaining_row_ids.is_empty() => {
                     return self.merge_replies(replies);
                 }
                 Ok((replies, remaining_row_ids)) => {
+                    if needs_primary && !routes.are_old_rows(partitions[0], &remaining_row_ids) {
+                        gap = CoverageGap::LostCopy;
+                    }
                     let batches = self.decode_replies(replies)?;
                     return Ok(IndexScanOutcome::Partial(Some(PartialResult {
                         batches,
@@ -226,7 +234,7 @@ impl IndexScan<'_> {
         routes: &TableRoutes,
         mut pending: Vec<&'a Partition>,
         view: Option<&ReadView>,
-        gap: CoverageGap,
+        accepts_unbuilt_copies: bool,
     ) -> Result<(Vec<Reply<'a>>, RowIdSet), Interruption> {
         let mut replies: Vec<Reply> = Vec::new();
         let mut skipped_row_ids = RowIdSet::default();
@@ -240,7 +248,6 @@ impl IndexScan<'_> {
                     accepts_increments: groups.len() > 1,
                 },
             };
-            let accepts_unbuilt_copies = gap != CoverageGap::Excluded;
             let selection = Selection { rows, skipped_row_ids: &skipped_row_ids, accepts_unbuilt_copies };
             let calls = groups.iter().map(|(node, group)| self.read_group(routes, *node, group, &selection));
             let mut new_replies = try_join_all(Vec::from_iter(calls)).await?;

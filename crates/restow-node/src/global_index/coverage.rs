@@ -114,18 +114,20 @@ impl IndexFollower {
                 }
             }
             for fill in groups {
-                // A copy that has become the primary is the only one that needs these rows.
-                let partition = index.get_partition(fill.copies[0].id);
-                let is_shared = partition.is_some_and(|it| it.changed_at <= index.coverage_changed_at);
-                fills.spawn(fill.add_older_rows(is_shared.then(|| state.create_shuffle_id(index))));
+                let mut shuffle = state.create_shuffle_id(index);
+                // The copies that one change has made primary, as after the loss of a rack, have a shuffle of their own.
+                if let Some(partition) = index.get_partition(fill.copies[0].id) {
+                    shuffle.version = shuffle.version.max(partition.changed_at);
+                }
+                fills.spawn(fill.add_older_rows(shuffle));
             }
         }
     }
 }
 
 impl Fill {
-    async fn add_older_rows(self, shuffle: Option<ShuffleId>) {
-        if let Err(error) = self.read_copies_or_containers(shuffle).await {
+    async fn add_older_rows(self, shuffle: ShuffleId) {
+        if let Err(error) = self.read_copies_or_containers(Some(shuffle)).await {
             tracing::warn!("cannot extend partitions of table {}; retrying: {error}", self.follower.table);
         }
         // Rows that have expired meanwhile stay missing until the next version arrives.

@@ -19,6 +19,7 @@ use restow_types::{Error, NodeId, Partition, PartitionId, Result, RowIdSet, Segm
 use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 
+use super::catch_up::share_catch_ups;
 use super::merge::SMALL_MERGE_DIVISOR;
 use super::{FollowerState, IndexFollower, PartitionCopy, run_while_ok};
 use crate::node::CALL_TIMEOUT;
@@ -94,9 +95,14 @@ impl IndexFollower {
                 }
             }
             self.extend_coverage(&state, &mut fills);
-            for ((_, row_ids), copies) in groups {
-                fills
-                    .spawn(Fill { follower: self.clone(), state: state.clone(), copies, row_ids }.run_fill());
+            let new_fills = groups.into_iter().map(|((_, row_ids, ..), copies)| Fill {
+                follower: self.clone(),
+                state: state.clone(),
+                copies,
+                row_ids,
+            });
+            for fill in share_catch_ups(new_fills.collect()) {
+                fills.spawn(fill.run_fill());
             }
         }
     }

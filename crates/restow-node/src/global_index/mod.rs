@@ -6,6 +6,7 @@
 //! lookups that wait for a first build.
 
 mod build;
+mod catch_up;
 mod copy;
 mod coverage;
 mod disk_health;

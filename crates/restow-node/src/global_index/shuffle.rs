@@ -50,7 +50,7 @@ impl Shuffles {
 }
 
 struct Shuffle {
-    /// Has all the cells of the index.
+    /// Has all the cells of the index, or those whose primary copies have changed together.
     targets: Arc<[ExtractionTarget]>,
     buffer: Mutex<ShuffleBuffer<PageFuture>>,
 }
@@ -136,7 +136,8 @@ impl GlobalIndexService {
         };
         let shuffle = shuffle.and_then(|shuffle| {
             shuffle.buffer.lock().record_progress(node, request.newest_needed_container, Instant::now());
-            let find_position = |cell| shuffle.targets[0].cells.iter().position(|other| other == cell);
+            let cells = &shuffle.targets.first()?.cells;
+            let find_position = |cell| cells.iter().position(|other| other == cell);
             let positions = request.target.cells.iter().map(find_position).collect::<Option<_>>()?;
             Some((shuffle, positions))
         });
@@ -212,8 +213,15 @@ impl GlobalIndexService {
             return Ok(None);
         };
         let start_shuffle = || {
-            let partitions = HashSet::<_>::from_iter(index.partitions.iter().map(|partition| partition.id));
-            let readers = HashSet::<_>::from_iter(index.partitions.iter().flat_map(|it| &it.nodes).copied());
+            let is_promotion = id.version > state.create_shuffle_id(index).version;
+            let mut partitions = HashSet::new();
+            let mut readers = HashSet::new();
+            for partition in index.partitions.iter().filter(|it| !is_promotion || it.changed_at >= id.version)
+            {
+                partitions.insert(partition.id);
+                let nodes = partition.nodes.iter().copied();
+                readers.extend(nodes.filter(|node| !is_promotion || *node == partition.get_primary_node()));
+            }
             let readers = Vec::from_iter(readers);
             let cycle_duration = self.pacer.get_cycle_duration(readers.len());
             let max_bytes = self.build_bytes * BUFFER_FACTOR;

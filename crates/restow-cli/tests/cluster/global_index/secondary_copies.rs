@@ -1,7 +1,8 @@
 //! Secondary copies leave out old containers, which the primary copy of each partition answers for.
 
+use futures::future::join_all;
 use restow_client::{ClientOptions, GlobalIndexStatus, OrganizeOptions};
-use restow_types::{ContainerId, KdTreeLayout};
+use restow_types::{ContainerId, DiskFault, KdTreeLayout};
 
 use super::*;
 
@@ -73,6 +74,73 @@ async fn a_secondary_copy_answers_for_new_rows_and_replaces_a_lost_primary() {
     assert_eq!(fixture.list_partitions().await[1].get_primary_node(), NodeId(5));
     wait_for_container_count(&fixture, OLDEST, 0).await;
     wait_for_stored_rows(&fixture, 2 * ROW_COUNT - 15 * CONTAINER_ROWS).await;
+    fixture.assert_copies_are_exact().await;
+}
+
+/// The table has 20 containers. The primaries are on the nodes 1, 4, 2 and 1, and the secondaries leave out the first 15.
+async fn start_with_short_secondaries(container_rows: i64) -> Fixture {
+    let options = ClusterOptions { node_count: 5, enable_disk_faults: true, ..Default::default() };
+    let fixture = Fixture::start_with_fixed_layout(options).await;
+    let row_count = CONTAINER_COUNT * container_rows;
+    fixture.create_table(container_rows as u64).await;
+    for part in 0..CONTAINER_COUNT {
+        fixture.append_ids(part * container_rows..(part + 1) * container_rows).await;
+    }
+    fixture.create_index([[1, 2], [4, 5], [2, 3], [1, 3]].map(|ids| ids.map(NodeId).into())).await;
+    wait_for_stored_rows(&fixture, 2 * row_count).await;
+    let index = fixture.get_snapshot().await.global_indexes.indexes[0].id;
+    let first_container = ContainerId(15);
+    fixture.apply_changes(vec![GlobalIndexChange::SetSecondaryCoverage { index, first_container }]).await;
+    wait_for_stored_rows(&fixture, 2 * row_count - 15 * container_rows).await;
+    fixture
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_primary_answers_for_old_rows_before_it_has_caught_up() {
+    // With these, the slice of the newest 16 containers is large enough for a file.
+    let mut fixture = start_with_short_secondaries(2 * CONTAINER_ROWS).await;
+    assert!(!fixture.list_segment_files(3).is_empty());
+    // Without space for a fill, the copy cannot catch up.
+    let total_bytes = fixture.client.get_status().await.remove(3).status.unwrap().disk.total_bytes;
+    let fault = DiskFault::FreeSpace((total_bytes / 10).min(2 << 30) - 1000);
+    fixture.cluster.kill_node(3);
+    fixture.append_ids(2 * ROW_COUNT..2 * ROW_COUNT + CONTAINER_ROWS).await;
+    fixture.cluster.set_disk_fault(3, Some(fault)).unwrap();
+    fixture.cluster.spawn_node(3).unwrap();
+    wait_until("the primary is behind", async || {
+        let copies = describe_index(&fixture).await.copies.remove(1);
+        copies.iter().any(|(node, copy)| *node == NodeId(4) && copy.is_fill_rejected)
+    })
+    .await;
+    let statement = "SELECT * FROM events WHERE key = 260 AND id BETWEEN 200000 AND 239999";
+    wait_until("the primary answers the first request", async || {
+        let summary = check_query(&fixture.cluster.create_client(), statement).await.summary;
+        (summary.partitions_scanned, summary.containers_scanned, summary.request_count) == (1, 0, 1)
+    })
+    .await;
+    assert_eq!(check_query(&fixture.client, LOOKUP).await.rows.len(), 410);
+    fixture.cluster.set_disk_fault(3, None).unwrap();
+    fixture.assert_copies_are_exact().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_primaries_that_one_change_promotes_share_a_pass_over_the_old_containers() {
+    let fixture = start_with_short_secondaries(CONTAINER_ROWS).await;
+    let count_shared_pages = async || {
+        let counts =
+            join_all((0..5).map(|index| fixture.read_metric(index, "restow_shuffle_pages_total all")));
+        counts.await.into_iter().sum::<f64>()
+    };
+    let earlier_count = count_shared_pages().await;
+    let partitions = fixture.list_partitions().await;
+    let promote = |(position, id): (usize, u32)| GlobalIndexChange::SetNodes {
+        partition: partitions[position].id,
+        nodes: vec![NodeId(id)],
+    };
+    fixture.apply_changes([(0, 2), (1, 5), (3, 3)].map(promote).into()).await;
+    wait_for_stored_rows(&fixture, ROW_COUNT + 5 * CONTAINER_ROWS / 4).await;
+    assert!(count_shared_pages().await >= earlier_count + 15.0);
+    wait_for_container_count(&fixture, OLDEST, 0).await;
     fixture.assert_copies_are_exact().await;
 }
 
