@@ -93,12 +93,12 @@ impl DirectoryState {
         self.iter_nodes().filter(is_late).map(|node| node.info.id).collect()
     }
 
-    /// Returns the containers whose replicas share one rack, if an active, live node outside that rack has room for one.
+    /// Returns the containers whose replicas share one rack, if an active node that answers outside that rack has room for one.
     pub fn list_single_rack_containers(&self, health: &NodeHealth) -> Vec<GroupId> {
-        let candidates = self
-            .iter_nodes()
-            .filter(|node| node.state == NodeState::Active && !node.is_dead)
-            .filter(|node| !health.full.contains(&node.info.id));
+        let candidates =
+            self.iter_nodes().filter(|node| node.state == NodeState::Active && !node.is_dead).filter(
+                |node| !health.full.contains(&node.info.id) && !health.unavailable.contains(&node.info.id),
+            );
         let racks: BTreeSet<_> = candidates.map(|node| &node.info.rack).collect();
         let is_in_single_rack = |group: &GroupId| {
             let Some(placement) = self.get_placement(*group) else { return false };

@@ -155,6 +155,8 @@ fn a_container_in_one_rack_is_listed_while_another_rack_has_room() {
     assert_eq!(directory.list_single_rack_containers(&NodeHealth::default()), [group]);
     let health = NodeHealth { full: BTreeSet::from_iter(other_nodes.clone()), ..NodeHealth::default() };
     assert_eq!(directory.list_single_rack_containers(&health), []);
+    let health = NodeHealth { unavailable: health.full, ..NodeHealth::default() };
+    assert_eq!(directory.list_single_rack_containers(&health), []);
     for node in other_nodes {
         directory.apply(DirectoryCommand::SetNodeLiveness { node, is_dead: true }).unwrap();
     }
