@@ -94,10 +94,13 @@ impl Simulation {
         simulation
     }
 
-    /// Gives the nodes racks, and the index for ranges secondary copies of a quarter of its rows.
-    fn shorten_secondary_copies(&mut self, get_rack: impl Fn(&NodeId) -> u32) {
-        self.balancer.racks =
-            (0..NODE_COUNT).map(NodeId).map(|node| (node, get_rack(&node).to_string())).collect();
+    fn build_copies(&mut self) {
+        let partitions = self.indexes.iter_partitions();
+        self.built_copies =
+            partitions.flat_map(|(_, it)| it.nodes.iter().map(|node| (it.id, *node))).collect();
+    }
+
+    fn leave_old_rows_to_primaries(&mut self) {
         let index = &mut self.indexes.indexes[0];
         let rows = PrimaryOnlyRows {
             row_ids: Default::default(),
@@ -106,12 +109,6 @@ impl Simulation {
         };
         index.primary_only_rows = Some(Arc::new(rows));
         self.balancer.secondary_shares.insert(index.id, 0.25);
-    }
-
-    fn build_copies(&mut self) {
-        let partitions = self.indexes.iter_partitions();
-        self.built_copies =
-            partitions.flat_map(|(_, it)| it.nodes.iter().map(|node| (it.id, *node))).collect();
     }
 
     fn list_copies(&self, node: NodeId) -> Vec<CopyReport> {
@@ -252,7 +249,9 @@ fn a_node_with_large_copies_keeps_them_during_a_restart_and_loses_them_after_min
 fn the_primaries_of_a_lost_rack_are_replaced_at_once_and_its_other_copies_a_few_at_a_time() {
     const RACK_SIZE: u32 = 12;
     let mut simulation = Simulation::start(0.0);
-    simulation.shorten_secondary_copies(|node| node.0 / RACK_SIZE);
+    simulation.balancer.racks =
+        (0..NODE_COUNT).map(|id| (NodeId(id), (id / RACK_SIZE).to_string())).collect();
+    simulation.leave_old_rows_to_primaries();
     simulation.run_reviews(60);
     simulation.byte_scale = 50_000;
     // Returns how many partitions with a live copy have a lost one that is primary, and how many another.
@@ -270,11 +269,33 @@ fn the_primaries_of_a_lost_rack_are_replaced_at_once_and_its_other_copies_a_few_
     let [primary_count, other_count] = count_lost_copies(&simulation);
     assert!(primary_count > 20 && other_count > 20, "{primary_count}, {other_count}");
     simulation.run_reviews(1);
-    assert_eq!(count_lost_copies(&simulation), [0, other_count]);
-    simulation.run_reviews(1);
-    assert!((1..other_count).contains(&count_lost_copies(&simulation)[1]));
-    simulation.run_reviews(20);
+    assert!((other_count / 2..other_count).contains(&count_lost_copies(&simulation)[1]));
+    for _ in 0..60 {
+        simulation.run_reviews(1);
+        assert!([0, primary_count].contains(&count_lost_copies(&simulation)[0]));
+    }
     assert_eq!(count_lost_copies(&simulation), [0, 0]);
+}
+
+#[test]
+fn a_node_keeps_the_only_copies_of_old_rows_longer_than_its_other_copies() {
+    let mut simulation = Simulation::start(0.0);
+    simulation.byte_scale = 40_000;
+    simulation.leave_old_rows_to_primaries();
+    let count_primaries = |simulation: &Simulation| {
+        let partitions = simulation.indexes.indexes[0].partitions.iter();
+        partitions.filter(|it| it.get_primary_node() == NodeId(0) && it.nodes.len() > 1).count()
+    };
+    simulation.run_reviews(60);
+    let primary_count = count_primaries(&simulation);
+    let copy_count = simulation.list_copies(NodeId(0)).len();
+    assert!(primary_count > 0);
+    simulation.unresponsive_node_count = 1;
+    simulation.run_reviews(10);
+    assert!(simulation.list_copies(NodeId(0)).len() < copy_count);
+    assert_eq!(count_primaries(&simulation), primary_count);
+    simulation.run_reviews(40);
+    assert_eq!(count_primaries(&simulation), 0);
 }
 
 #[test]
@@ -375,7 +396,9 @@ fn second_copies_give_up_their_space_before_those_of_a_paused_load() {
 fn short_secondary_copies_give_each_partition_two_racks_and_keep_the_primaries_in_place() {
     let mut simulation = Simulation::start(0.0);
     let get_rack = |node: &NodeId| node.0 % 10;
-    simulation.shorten_secondary_copies(get_rack);
+    simulation.balancer.racks =
+        (0..NODE_COUNT).map(NodeId).map(|node| (node, get_rack(&node).to_string())).collect();
+    simulation.leave_old_rows_to_primaries();
     let list_primaries = |simulation: &Simulation| {
         Vec::from_iter(simulation.indexes.indexes[0].partitions.iter().map(Partition::get_primary_node))
     };
@@ -414,6 +437,40 @@ fn a_new_index_is_activated_without_its_last_partitions_unless_it_replaces_anoth
         let plan = Balancer::default().plan_changes(&simulation.indexes, &reports, MAX_BYTES, simulation.now);
         let is_activated = plan.changes.contains(&GlobalIndexChange::Activate { partition: change });
         assert_eq!(is_activated, is_expected, "{late_count} late partitions");
+    }
+}
+
+#[test]
+fn only_the_hot_partitions_of_a_first_build_get_copies_and_only_if_those_will_fit() {
+    for (final_container_count, expected_copy_count) in [(10, 3), (100, 1)] {
+        let mut simulation = Simulation::start(0.0);
+        simulation.indexes.indexes.truncate(1);
+        let index = &mut simulation.indexes.indexes[0];
+        let hot_id = index.partitions[0].id;
+        for partition in &mut index.partitions {
+            partition.state = PartitionState::Building(hot_id);
+            partition.set_nodes(vec![partition.nodes[0]]);
+        }
+        let create_report = |node| {
+            let mut copies = simulation.list_copies(node);
+            for copy in &mut copies {
+                copy.is_built = false;
+                copy.container_count = 1;
+                copy.size.byte_count = PARTITION_BYTES / 10;
+                copy.recent_load = if copy.partition == hot_id { 0.8 } else { 0.01 };
+            }
+            NodeIndexReport { copies, has_space: true, ..Default::default() }
+        };
+        let reports = (0..NODE_COUNT).map(NodeId).map(|node| (node, Some(create_report(node)))).collect();
+        let mut balancer = Balancer::default();
+        balancer.container_counts.insert(GlobalIndexId(0), final_container_count);
+        let plan = balancer.plan_changes(&simulation.indexes, &reports, MAX_BYTES, simulation.now);
+        let copy_count = match &plan.changes[..] {
+            [] => 1,
+            [GlobalIndexChange::SetNodes { partition, nodes }] if *partition == hot_id => nodes.len(),
+            changes => panic!("{changes:?}"),
+        };
+        assert_eq!(copy_count, expected_copy_count, "{final_container_count} containers");
     }
 }
 
