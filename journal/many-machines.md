@@ -33,7 +33,7 @@ Node processes on one machine had shown none of this: there a call costs a tenth
 
 ## What stands in the way
 
-A one-core machine behind the tunnel handles about 2,000 calls a second. Once the leader of the table log or a voter of the directory is past that, four loops keep it there. Only the checks of routes have been changed since, and that has not been measured: their interval doubles, up to 700 ms for every 32 nodes, and a node no longer checks its route to itself.
+A one-core machine behind the tunnel handles about 2,000 calls a second. Once the leader of the table log or a voter of the directory is past that, four loops keep it there. [Later changes](#slow-voters) follow the steps below. The interval of the checks of routes also doubles, up to 700 ms for every 32 nodes, and a node no longer checks its route to itself; that was not measured.
 
 | Loop | Evidence | Next step |
 |---|---|---|
@@ -44,6 +44,37 @@ A one-core machine behind the tunnel handles about 2,000 calls a second. Once th
 
 Voters also hold partitions and containers like any other node. Giving them no other work, or larger machines, would raise the threshold without removing the loops.
 
+## Slow voters
+
+Three of those loops were then cut, and measured on 80 node processes with 500 lookups and 60 appends a second. Each of the table log's five voters was capped at 3% of a core for 25 s. The
+32 shared cores had a load of 70 to 200, so equal runs differ by up to five times. One build had a switch for each change. Each row is one run.
+
+| Change | How it works |
+|---|---|
+| Shared poll | While a group's calls get redirects, one of each method asks the followers, and the others reuse its answers for up to 1 s. Once any call finds a new leader, all go there at once. |
+| Reconnect delay | After a timeout, a connection waits for half of the outage so far, and at most 25 ms for each node past 32. A rejected connection keeps the short delay, so a restart is found as soon as before. |
+| One call to a late voter | A reader leaves out a late voter that owes it an answer, while the others are a majority. |
+| No direct reads | After a call of 50 ms or more to the leader, a node uses its relays for 30 times as long. |
+
+| On | Redirects | Connections to the voters | Version reads that they served | Relayed reads | Longest append, s | Failed appends; queries |
+|---|---|---|---|---|---|---|
+| Nothing | 4,566 | 455 | 70,353 | 9,048 | 15.1 | 0; 0 |
+| Nothing | 22,780 | 1,027 | 66,458 | 5,231 | 24.2 | 0; 0 |
+| Shared poll | 5,291 | 994 | 62,187 | 6,287 | 26.2 | 0; 725 |
+| Reconnect delay | 13,781 | 1,257 | 63,073 | 6,813 | 20.2 | 82; 0 |
+| One call to a late voter | 2,668 | 1,037 | 54,812 | 4,947 | 11.1 | 12; 0 |
+| No direct reads | 3,589 | 191 | 55,702 | 17,904 | 7.9 | 0; 0 |
+| **All** | **233** | **18** | 66,451 | 18,846 | **2.0** | 0; 0 |
+| **All** | **430** | **44** | 55,543 | 17,824 | **3.2** | 0; 0 |
+
+No change ends the loops alone, and the direct reads matter most. The shared poll's own gain is within the spread here; in its test, 100 waiting calls cause no more redirects than one. The voters stay saturated in
+every row, since the roots read as fast as they are answered. The reconnect delay acts only once handshakes time out. With the voters at 0.1% of a core, it cut their connections from 3,770 and 3,751 to 3,067 and 2,978. Its limit is
+1.2 s on 80 nodes, and 10.7 s on 460.
+
+Failover is no slower. The longest append around each of six pauses of the leader averaged 811 ms without the changes and 844 with them, and around six kills 800 and 532 ms.
+
+None of this has run on 460 machines.
+
 ## Options that were not built
 
 | Option | Why not |
@@ -53,3 +84,4 @@ Voters also hold partitions and containers like any other node. Giving them no o
 | A longer timeout for handshakes | It also delays the detection of a paused node, and only moves the threshold. |
 | Growing intervals for the polls of an append | An append that has waited 2 s for an election would find the new leader a second late. |
 | A hash of the partitions in each delta, with a full read on a mismatch | Conflict detection already needs each change to set the partition's version. The random test of index changes now checks the deltas too. |
+| One poll for all methods of a group | A follower serves some requests that it would not redirect, such as a client's request for relays. |

@@ -269,6 +269,7 @@ rollbacks and membership changes. A first version took a leader's 200 ms penalty
 
 A review found that the counting follower raised its own bound in the step that applies the entry. The state is visible to readers a moment before the bound, so a version could go
 back; the model takes both as one step. It now raises the bound when it sends its probes, which it does only for entries that it has synced.
+The simulation now also checks reads between a replica's apply and its next report. Without the fix, its seed 77 finds the stale read.
 
 The old leader now tells its successor of a handover, and the successor keeps the log for a minute.
 

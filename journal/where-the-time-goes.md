@@ -374,7 +374,7 @@ The checks of the trials without a higher append rate took 2 to 15 s, and that o
 
 ### What stands in the way
 
-1. **A rack that returns fails queries**, although losing it fails next to none. After a power loss that lasted for 20 s, on every client. The cause was not traced. Its nodes have cold caches and copies that are behind.
+1. **A rack that returns fails queries**, although losing it fails next to none. After a power loss that lasted for 20 s, on every client. [Its copies were being replaced](rack-failures.md) at that moment.
 2. **A generator that loses a third of its time rejects its excess.** It no longer collapses, but its rejections set the p99 of the whole run.
 3. **Appends follow their leaders' hosts.** At 60,000 queries a second, staging took 78 ms against 15 ms on idle servers, and nodes fetched rows 315 times a second because the feed was late.
 4. **The version is still three quarters of a scan's time on its node**, and grows with stolen time.

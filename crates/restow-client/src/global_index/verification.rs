@@ -2,10 +2,10 @@
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use restow_partition::IndexLayout;
-use restow_protocol::FailoverPolicy;
 use restow_protocol::messages::index_feed::ExtractionTarget;
 use restow_protocol::messages::index_verification::{DigestContainerCells, DigestPartitionCopy, RowDigest};
 use restow_protocol::messages::query::ManifestReference;
+use restow_protocol::{CallError, FailoverPolicy};
 use restow_types::{ContainerId, Error, GlobalIndex, NodeId, PartitionId, Result, RowIdSet};
 
 use crate::{Client, TableSnapshot};
@@ -104,7 +104,14 @@ impl Client {
 
     async fn verify_copy(&self, node: NodeId, request: DigestPartitionCopy) -> CopyVerification {
         self.get_pool().discover_nodes(&[node]).await;
-        let response = self.run_until_deadline(self.get_pool().call(node, &request).err_into()).await;
+        let send_request = async {
+            match self.get_pool().call(node, &request).await {
+                // A change of the route to a working node also ends its calls.
+                Err(CallError::ConnectionLost(_)) => self.get_pool().call(node, &request).await,
+                result => result,
+            }
+        };
+        let response = self.run_until_deadline(send_request.err_into()).await;
         let result = response.and_then(|digest| match digest {
             Some(digest) if digest != request.expected => Err(Error::corruption(format!(
                 "its {} rows differ from the {} rows of its cell in the containers; it is being built again",
