@@ -1,6 +1,5 @@
 //! Calls the leader of a Raft group, through redirects and failovers.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
@@ -11,6 +10,7 @@ use restow_types::{Error, ErrorCode, ErrorKind, GroupId, NodeId, Result};
 use tokio::sync::{Notify, SetOnce};
 
 use crate::leader_search::SearchMember;
+use crate::messages::compute_method_id;
 use crate::{Attempt, CallError, Channel, ConnectionPool, FailoverPolicy, Hedge, NodeOrder, Request};
 
 /// After this long without a response, another replica is asked too. A follower redirects, which is cheap, and
@@ -27,7 +27,7 @@ pub(crate) struct CallProgress {
     /// Notified when an attempt stalls, or as many have failed as there are replicas.
     is_delayed: Notify,
     /// Set at the first redirect, or once another call of the group has had one.
-    search: SetOnce<Arc<SearchMember>>,
+    search: SetOnce<SearchMember>,
     /// The nodes that have an attempt in flight.
     running_nodes: Mutex<Vec<NodeId>>,
 }
@@ -190,7 +190,9 @@ impl ConnectionPool {
     ) -> Result<R::Response, CallError> {
         let join_search_if = |is_needed: bool| {
             if is_needed && !progress.search.initialized() {
-                _ = progress.search.set(self.leader_searches.join_search(group, R::METHOD));
+                _ = progress
+                    .search
+                    .set(self.leader_searches.join_search(group, compute_method_id(R::METHOD)));
             }
             progress.search.get()
         };

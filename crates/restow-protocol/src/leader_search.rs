@@ -23,15 +23,16 @@ pub(crate) struct LeaderSearches(RwLock<HashMap<GroupId, Weak<LeaderSearch>>>);
 
 #[derive(Default)]
 struct LeaderSearch {
-    /// By method, because a follower serves some requests that it does not redirect.
-    polls: Mutex<HashMap<&'static str, Poll>>,
+    /// By the id of the method, because a follower serves some requests that it does not redirect.
+    polls: Mutex<HashMap<u32, Poll>>,
     /// Notified when another node than before has served a call.
     new_leader: Notify,
 }
 
 #[derive(Default)]
 struct Poll {
-    poller: Weak<SearchMember>,
+    /// The `token` of the member that polls.
+    poller: Weak<()>,
     /// The leader that each replica named last, and when.
     redirects: HashMap<NodeId, (Option<NodeId>, Instant)>,
 }
@@ -39,7 +40,8 @@ struct Poll {
 /// One call's part in a search. Once the poller's is dropped, the next call that makes an attempt takes over.
 pub(crate) struct SearchMember {
     search: Arc<LeaderSearch>,
-    method: &'static str,
+    method_id: u32,
+    token: Arc<()>,
 }
 
 impl LeaderSearches {
@@ -52,14 +54,14 @@ impl LeaderSearches {
     }
 
     /// Starts a search if none is running.
-    pub fn join_search(&self, group: GroupId, method: &'static str) -> Arc<SearchMember> {
+    pub fn join_search(&self, group: GroupId, method_id: u32) -> SearchMember {
         let mut searches = self.0.write();
         if searches.len() == searches.capacity() {
             searches.retain(|_, search| search.strong_count() > 0);
         }
         let search = searches.get(&group).and_then(Weak::upgrade).unwrap_or_default();
         searches.insert(group, Arc::downgrade(&search));
-        Arc::new(SearchMember { search, method })
+        SearchMember { search, method_id, token: Arc::new(()) }
     }
 
     pub fn report_new_leader(&self, group: GroupId) {
@@ -72,13 +74,13 @@ impl LeaderSearches {
 
 impl SearchMember {
     /// Returns the latest redirect of `node`, unless this call must ask it.
-    pub fn find_redirect(self: &Arc<Self>, node: NodeId, now: Instant) -> Option<CallError> {
+    pub fn find_redirect(&self, node: NodeId, now: Instant) -> Option<CallError> {
         let mut polls = self.search.polls.lock();
-        let poll = polls.entry(self.method).or_default();
+        let poll = polls.entry(self.method_id).or_default();
         if poll.poller.strong_count() == 0 {
-            poll.poller = Arc::downgrade(self);
+            poll.poller = Arc::downgrade(&self.token);
         }
-        let is_poller = poll.poller.as_ptr() == Arc::as_ptr(self);
+        let is_poller = poll.poller.as_ptr() == Arc::as_ptr(&self.token);
         let (leader, time) = poll.redirects.get_mut(&node).filter(|_| !is_poller)?;
         if now >= *time + REDIRECT_VALIDITY {
             // This call renews it for the others.
@@ -90,7 +92,7 @@ impl SearchMember {
 
     pub fn record_result<T>(&self, node: NodeId, result: &Result<T, CallError>, now: Instant) {
         let mut polls = self.search.polls.lock();
-        let redirects = &mut polls.entry(self.method).or_default().redirects;
+        let redirects = &mut polls.entry(self.method_id).or_default().redirects;
         match result {
             Err(CallError::NotLeader { leader }) => {
                 if let Some(leader) = leader {
@@ -112,6 +114,8 @@ mod tests {
     use super::*;
 
     const GROUP: GroupId = GroupId::Directory;
+    const WRITE_METHOD_ID: u32 = 1;
+    const READ_METHOD_ID: u32 = 2;
 
     fn create_redirect(leader: Option<NodeId>) -> Result<(), CallError> {
         Err(CallError::NotLeader { leader })
@@ -121,13 +125,13 @@ mod tests {
     fn one_call_polls_until_it_ends_and_the_others_reuse_its_redirects() {
         let searches = LeaderSearches::default();
         let now = Instant::now();
-        let [poller, second, third] = [(); 3].map(|()| searches.join_search(GROUP, "write"));
+        let [poller, second, third] = [(); 3].map(|()| searches.join_search(GROUP, WRITE_METHOD_ID));
         assert!(poller.find_redirect(NodeId(1), now).is_none());
         poller.record_result(NodeId(1), &create_redirect(None), now);
         assert!(poller.find_redirect(NodeId(1), now).is_none());
         assert!(second.find_redirect(NodeId(1), now).is_some());
         assert!(second.find_redirect(NodeId(2), now).is_none(), "node 2 has not answered");
-        assert!(searches.join_search(GROUP, "read").find_redirect(NodeId(1), now).is_none());
+        assert!(searches.join_search(GROUP, READ_METHOD_ID).find_redirect(NodeId(1), now).is_none());
         drop(poller);
         assert!(second.find_redirect(NodeId(1), now).is_none());
         assert!(third.find_redirect(NodeId(1), now).is_some());
@@ -139,7 +143,7 @@ mod tests {
     fn a_redirect_is_not_reused_once_it_is_old_or_its_node_may_lead() {
         let searches = LeaderSearches::default();
         let now = Instant::now();
-        let [poller, other] = [(); 2].map(|()| searches.join_search(GROUP, "write"));
+        let [poller, other] = [(); 2].map(|()| searches.join_search(GROUP, WRITE_METHOD_ID));
         poller.find_redirect(NodeId(1), now);
         poller.record_result(NodeId(1), &create_redirect(None), now);
         assert!(other.find_redirect(NodeId(1), now + REDIRECT_VALIDITY).is_none());
