@@ -121,7 +121,9 @@ have answered get the command before any votes, and commit it before any other. 
 | Check | Result |
 |---|---|
 | `local_incarnation_model.rs`, with the real lists: a reboot or rollback, two commits and two proposals | 453,757 states. Without a rollback, no node quarantines, and any two connect without the help of a third. |
-| The same without promises, with a promise that a returning voter ends, without the previous id, without voiding, or without the handshake | A counterexample each, of 5 to 11 steps |
+| The same with two reboots or rollbacks | Safe in 8.5 million states |
+| Three proposals and one commit, without rollbacks | Safe in 7.4 million states. A first version found a split, because it let a node read the directory without the handshake that precedes that. |
+| The first model without promises, with a promise that a returning voter ends, without the previous id, without voiding, or without the handshake | A counterexample each, of 5 to 11 steps |
 | `incarnations.rs` of `restow-state`, with the real directory | Safe, and a quarantine without the rule of the first command |
 | Real processes: a replica exits with a stored incarnation, and the directory gets a late one | Both tests failed in 3 of 3 runs with the fixes switched off. |
 
@@ -134,11 +136,24 @@ From reading, that was the token version, which the incarnation itself raises. T
 - A branch's epoch covers the jump that the previous incarnation gave the fences. A replica that had not applied that fence fell one short, and late nodes would have quarantined the container.
 
 One path remains, from reading. A participant that misses the list for over a second can learn a new fence from a container's peer, and pass it to a silent node, which then quarantines
-its replica of that container. The other two replicas keep theirs.
+its replica of that container. That has no test.
+
+## Cold starts with many tables
+
+600 tables on 7 nodes, in a debug build on a machine with a load of 100 to 160. Each row has three reboots of one cluster, beside the code before the promises.
+
+| Version | Seconds until `status` is healthy | The code before, at the same time | Tables with lists of their own |
+|---|---|---|---|
+| Promises | over 45, over 45, 9 | 16, 38, 29 | Nearly all, in both |
+| A round outlives its caller, and a promise is retried after a lost connection | 12, over 45, 31 | 9, 30, 24 | Most, from the second reboot on, in both |
+| **The replicas also wait 30 s while every replica of the directory answers** | 16, 27, 20 | 25, 26, 22 | None, and all before |
+
+The busy directory missed its 5 s, so all nodes started local incarnations, and each of those ended the connections of the others' rounds. The second row also waited 30 s, but
+only while no replica of the directory was suspected, which a busy one often is. Such a start is still slow if a replica of the directory is down.
 
 ## Cost
 
-- A table log whose replicas have mostly [rebooted](unresponsive-voters.md) asks the directory for 5 s before it [continues without it](#without-the-directory).
+- A table log whose replicas have mostly [rebooted](unresponsive-voters.md) asks the directory for 5 to 30 s before it [continues without it](#without-the-directory).
   Logs that ask together share one incarnation.
 - Each round costs a table's replicas one more request and one write of `incarnations.json`. A replica that has promised makes the log start an incarnation, even if a silent
   voter has since made that needless.

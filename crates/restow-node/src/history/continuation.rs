@@ -27,6 +27,9 @@ use crate::node::CALL_TIMEOUT;
 
 /// Each replica leaves the local incarnation to those with lower ids for this long each. A race only costs time.
 const LOCAL_TURN_DELAY: Duration = Duration::from_secs(2);
+/// A directory whose replicas all run is probably busy with a cold start, which the local incarnations of many tables
+/// would prolong: each ends all connections.
+const BUSY_DIRECTORY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Returns the fields of [`NonVotingReason::AwaitingIncarnation`], once the replica's gate needs an incarnation.
 pub(super) async fn wait_for_unconfirmed_restart(
@@ -60,7 +63,7 @@ pub async fn continue_table_log(
         };
         // An earlier error can be a connection that an incarnation has ended.
         let continuation = match continuation {
-            Err(_) if call_time.elapsed() >= CALL_TIMEOUT => {
+            Err(_) if is_directory_unavailable(node, call_time.elapsed()).await => {
                 continue_without_directory(node, request.clone()).await
             }
             result => result.map_err(HandlerError::from),
@@ -79,6 +82,15 @@ pub async fn continue_table_log(
         }
         sleep(RETRY_DELAY).await;
     }
+}
+
+/// Returns whether a replica whose calls have failed for `failure_duration` should start a local incarnation.
+async fn is_directory_unavailable(node: &Node, failure_duration: Duration) -> bool {
+    if !(CALL_TIMEOUT..BUSY_DIRECTORY_TIMEOUT).contains(&failure_duration) {
+        return failure_duration >= BUSY_DIRECTORY_TIMEOUT;
+    }
+    let replicas = node.pool.get_directory_replicas();
+    Poll::ask_nodes(node, &replicas, Vec::new(), CALL_TIMEOUT).await.nodes.len() < replicas.len()
 }
 
 /// Returns once the table's own list lets this replica vote, which needs no answer from the directory.
@@ -179,9 +191,13 @@ impl DirectoryService {
         request: ContinueTableLog,
     ) -> Result<Continuation, HandlerError> {
         self.get_replica()?.check_leadership()?;
-        self.continuations
-            .join_round(request, |requests| Arc::clone(&self).run_continuation_round(requests))
-            .await
+        // The round serves other callers too, so it must outlive this one's timeout.
+        let task = tokio::spawn(async move {
+            self.continuations
+                .join_round(request, |requests| Arc::clone(&self).run_continuation_round(requests))
+                .await
+        });
+        task.await.map_err(Error::internal)?
     }
 
     async fn run_continuation_round(

@@ -38,6 +38,10 @@ impl ReplicaManager {
 
     /// It reads the disk only for replicas that are not open, so a node whose disk has stalled still answers.
     async fn describe_logs(&self, logs: Vec<GroupId>) -> Result<BTreeMap<GroupId, LogKnowledge>> {
+        // Each replica of each table can ask for the run alone.
+        if logs.is_empty() {
+            return Ok(BTreeMap::new());
+        }
         let describe_log =
             |log| (log, LogKnowledge { position: self.node.known_commits.get_position(log), max_epoch: 0 });
         let mut logs = BTreeMap::from_iter(logs.into_iter().map(describe_log));

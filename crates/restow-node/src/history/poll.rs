@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures::future::join_all;
-use restow_protocol::CallError;
 use restow_protocol::messages::history::{LogKnowledge, NodeKnowledge, ReadKnownCommits};
+use restow_protocol::{CallError, Request};
 use restow_types::directory::{Incarnation, IncarnationLists, Promise, TableBranch};
 use restow_types::{Error, GroupId, NodeId, Result, TableId};
 use tokio::time::{sleep, timeout};
@@ -93,11 +93,12 @@ impl Poll {
     }
 }
 
-/// A local incarnation ends all connections, and a running node must not count as silent for that.
-async fn call_until_answered(node: &Node, id: NodeId, request: &ReadKnownCommits) -> Option<NodeKnowledge> {
+/// A local incarnation ends all connections, and a running node must not count as silent for that. `request` must be
+/// idempotent.
+pub async fn call_until_answered<R: Request>(node: &Node, id: NodeId, request: &R) -> Option<R::Response> {
     loop {
         match node.pool.call(id, request).await {
-            Ok(knowledge) => return Some(knowledge),
+            Ok(response) => return Some(response),
             Err(CallError::Unreachable(_) | CallError::ConnectionLost(_))
                 if !node.pool.is_port_closed(id).await =>
             {

@@ -13,6 +13,7 @@ use restow_types::{Error, GroupId, LogPosition, NodeId, Result, TableId};
 use tokio::time::timeout;
 
 use super::History;
+use super::poll::call_until_answered;
 use crate::Node;
 use crate::node::CALL_TIMEOUT;
 use crate::replicas::ReplicaManager;
@@ -32,7 +33,7 @@ pub async fn collect_promises(
         }
     }
     let call_node = async |(id, promises)| {
-        (id, timeout(CALL_TIMEOUT, node.pool.call(id, &PromiseIncarnation { promises })).await)
+        (id, timeout(CALL_TIMEOUT, call_until_answered(node, id, &PromiseIncarnation { promises })).await)
     };
     let mut calls = FuturesUnordered::from_iter(node_promises.into_iter().map(call_node));
     let mut promised_replicas = BTreeSet::new();
@@ -40,7 +41,7 @@ pub async fn collect_promises(
     while promised_tables.len() < requests.len()
         && let Some((id, result)) = calls.next().await
     {
-        let Ok(Ok(last_positions)) = result else { continue };
+        let Ok(Some(last_positions)) = result else { continue };
         for (table, last) in last_positions {
             let Some(request) = requests.get(&table).filter(|it| last <= it.branch.position) else {
                 continue;
