@@ -6,7 +6,7 @@ code as it was when they were written, in the terms of that time. [The manual](.
 | Area | Entries |
 |---|---|
 | Storage | [block-format](block-format.md), [container-file](container-file.md), [indexes](indexes.md), [format-versions](format-versions.md), [garbage-collection](garbage-collection.md), [retained-state](retained-state.md), [data-lifecycle](data-lifecycle.md), [table-names](table-names.md), [self-replacement](self-replacement.md), [table-versions](table-versions.md) |
-| Writes | [commit-protocol](commit-protocol.md), [verification](verification.md), [deletions](deletions.md), [purges](purges.md), [dropped-columns](dropped-columns.md), [append-latency](append-latency.md), [file-appends](file-appends.md), [text-input](text-input.md) |
+| Writes | [commit-protocol](commit-protocol.md), [verification](verification.md), [deletions](deletions.md), [purges](purges.md), [dropped-columns](dropped-columns.md), [append-latency](append-latency.md), [append-collapse](append-collapse.md), [file-appends](file-appends.md), [text-input](text-input.md) |
 | Replication and faults | [consensus](consensus.md), [recovery-gate](recovery-gate.md), [unresponsive-voters](unresponsive-voters.md), [incarnations](incarnations.md), [emptied-disks](emptied-disks.md), [early-seals](early-seals.md), [write-streams](write-streams.md), [repair](repair.md), [bad-disks](bad-disks.md), [partial-faults](partial-faults.md), [rack-failures](rack-failures.md), [client-collapse](client-collapse.md), [fault-testing](fault-testing.md), [library-assumptions](library-assumptions.md) |
 | Queries | [query-path](query-path.md), [scan-engine](scan-engine.md), [query-cost](query-cost.md), [query-tail](query-tail.md), [small-queries](small-queries.md), [memory-latency](memory-latency.md), [code-layout](code-layout.md), [query-speed](query-speed.md), [cold-data](cold-data.md), [segment-layout](segment-layout.md), [filter-cache](filter-cache.md), [cached-aggregates](cached-aggregates.md), [work-admission](work-admission.md), [allocator](allocator.md), [sandbox](sandbox.md), [python-programs](python-programs.md) |
 | SQL | [sql-planning](sql-planning.md), [sql-correctness](sql-correctness.md), [wrong-values](wrong-values.md), [deterministic-answers](deterministic-answers.md), [exact-sums](exact-sums.md), [aggregate-pushdown](aggregate-pushdown.md), [exchanges](exchanges.md), [range-exchanges](range-exchanges.md), [ungrouped-rows](ungrouped-rows.md), [stored-results](stored-results.md), [expression-pushdown](expression-pushdown.md), [geography-functions](geography-functions.md), [views](views.md), [json](json.md), [library-review](library-review.md) |

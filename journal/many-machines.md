@@ -37,7 +37,7 @@ A one-core machine behind the tunnel handles about 2,000 calls a second. Once th
 
 | Loop | Evidence | Next step |
 |---|---|---|
-| Appends wait for the log, so their streams split. Each new container needs more calls to that log. | 8 splits in 22 s, at under 30 commits a second | Leave the log's time out of a stream's load. |
+| Appends wait for the log, so their streams split. Each new container needs more calls to that log. | 8 splits in 22 s, at under 30 commits a second | Leave the log's time out of a stream's load. [That is done](append-collapse.md), and not measured at this size. |
 | While the leader is suspected, each call asks the followers round after round. | 19 redirects for each lookup of append ids | One poll for the leader in each process, which all its calls share |
 | Every process reconnects 50 ms after a failure, and checks a suspected route with a new handshake every 700 ms. | 635 connections a second on one voter, with the node's own work at 12% of its core | Back off with the age of the failure, and in proportion to the cluster's size. |
 | Nodes with few queries read versions from the voters directly, and hedge to all five. | 800 of the leader's 1,100 calls a second were version reads. | Stop direct reads while the voters are slow. |
