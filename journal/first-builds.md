@@ -44,6 +44,9 @@ in a build of 43 s. The earlier build, in a quieter minute, had 74% of all regio
 
 `many_shapes` with 24 million rows had 2.5 cores here, which its queries alone nearly fill. Its median rose 9 times with the earlier build and 38 times with this one, which says nothing about idle cores.
 
+On the final build with 24 million rows, the other cliffs cost these milliseconds of node CPU time, against their nearest good cases: `ts::DATE` 25 against 29, `date_trunc` 6.1 against 7.0, two regions 5.1 against 3.4 for one,
+three keys 2.4 against 1.1 for one, `SELECT *` by key 1.1 against 1.1, and 228,000 rows 13.2 against 5.2 for 98,000. 1,000 keys scanned 1,497 rows each, and one key 7,109. Beside 3% of continent-wide queries, a region took 1.5 ms.
+
 ## What stands in the way
 
 - **The newest day within 15 s, and the timeouts,** need a run at full size.

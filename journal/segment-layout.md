@@ -149,7 +149,15 @@ headroom in place of 38.
 
 The two runs had different neighbours, and the changes were not run apart.
 
-LOSS
+**A node that stays down can still fail queries.** Three runs left one down for about a minute:
+
+| Run | Failed, of about 30,000 | Peak memory | Notes |
+|---|---|---|---|
+| 1 | 128 | 85% | All in the 5 s in which its primaries were replaced. The errors were not kept, and the cause is not traced. |
+| 2 | 0 | 75% | Almost no page was rebuilt. |
+| 3 | 592, the first a timeout | 104% | A compiler and tests had the same cores. The failures began before the replacement, and none was a lookup. |
+
+Scans of the containers in place of a lost copy run at nice 15, two requests at a time, with paced reads. That protects the other queries, and makes these miss 10 s on busy cores. What holds the memory was not profiled.
 
 With empty caches, 14 region queries took 9.4 reads on average: 12 took at most 12, one 15 and one 28. The number follows the partitions, segments and leaves that a square overlaps, each of which costs a read
 of a directory or of a run. By the model above, reading gaps of 128 kB would save a third of the reads for twice the bytes, which a disk of 3,000 IOPS and 125 MB/s delivers later. So **the worst case stays over 12**.

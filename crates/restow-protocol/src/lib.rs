@@ -11,6 +11,7 @@ mod deletion_cache;
 mod discovery;
 mod failover;
 mod leader;
+mod leader_search;
 mod node_settings;
 pub mod page_payload;
 mod peers;
@@ -32,6 +33,7 @@ pub use congestion::{Congestion, CountedScan};
 pub use deletion_cache::DeletionCache;
 pub use failover::{
     Attempt, Backoff, FailoverPolicy, Hedge, NodeLoad, NodeLoads, NodeOrder, ReplicaFailures, RetryState,
+    SpareNode,
 };
 pub use node_settings::{LogFormat, NodeSettings};
 pub use pool::ConnectionPool;

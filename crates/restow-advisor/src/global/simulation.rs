@@ -255,6 +255,38 @@ fn a_node_with_large_copies_keeps_them_during_a_restart_and_loses_them_after_min
 }
 
 #[test]
+fn the_primaries_of_a_lost_rack_are_replaced_at_once_and_its_other_copies_a_few_at_a_time() {
+    const RACK_SIZE: u32 = 12;
+    let mut simulation = Simulation::start(0.0);
+    simulation.balancer.racks =
+        (0..NODE_COUNT).map(|id| (NodeId(id), (id / RACK_SIZE).to_string())).collect();
+    simulation.leave_old_rows_to_primaries();
+    simulation.run_reviews(60);
+    simulation.byte_scale = 50_000;
+    // Returns how many partitions with a live copy have a lost one that is primary, and how many another.
+    let count_lost_copies = |simulation: &Simulation| {
+        let mut counts = [0, 0];
+        for (index, partition) in simulation.indexes.iter_partitions() {
+            let lost_count = partition.nodes.iter().filter(|node| node.0 < RACK_SIZE).count();
+            let is_primary = index.primary_only_rows.is_some() && partition.get_primary_node().0 < RACK_SIZE;
+            counts[usize::from(!is_primary)] += usize::from((1..partition.nodes.len()).contains(&lost_count));
+        }
+        counts
+    };
+    simulation.unresponsive_node_count = RACK_SIZE;
+    simulation.run_reviews(19);
+    let [primary_count, other_count] = count_lost_copies(&simulation);
+    assert!(primary_count > 20 && other_count > 20, "{primary_count}, {other_count}");
+    simulation.run_reviews(1);
+    assert!((other_count / 2..other_count).contains(&count_lost_copies(&simulation)[1]));
+    for _ in 0..60 {
+        simulation.run_reviews(1);
+        assert!([0, primary_count].contains(&count_lost_copies(&simulation)[0]));
+    }
+    assert_eq!(count_lost_copies(&simulation), [0, 0]);
+}
+
+#[test]
 fn a_node_keeps_the_only_copies_of_old_rows_longer_than_its_other_copies() {
     let mut simulation = Simulation::start(0.0);
     simulation.byte_scale = 40_000;

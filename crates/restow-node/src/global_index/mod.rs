@@ -7,6 +7,7 @@
 
 mod build;
 mod build_priority;
+mod catch_up;
 mod copy;
 mod coverage;
 mod disk_health;

@@ -51,7 +51,7 @@ impl Shuffles {
 }
 
 struct Shuffle {
-    /// Has all the cells of the index.
+    /// Has all the cells of the index, or those whose primary copies have changed together.
     targets: Arc<[ExtractionTarget]>,
     buffer: Mutex<ShuffleBuffer<PageFuture>>,
     is_deferrable: bool,
@@ -139,7 +139,8 @@ impl GlobalIndexService {
         };
         let shuffle = shuffle.and_then(|shuffle| {
             shuffle.buffer.lock().record_progress(node, request.newest_needed_container, Instant::now());
-            let find_position = |cell| shuffle.targets[0].cells.iter().position(|other| other == cell);
+            let cells = &shuffle.targets.first()?.cells;
+            let find_position = |cell| cells.iter().position(|other| other == cell);
             let positions = request.target.cells.iter().map(find_position).collect::<Option<_>>()?;
             Some((shuffle, positions))
         });
@@ -218,10 +219,17 @@ impl GlobalIndexService {
             return Ok(None);
         };
         let start_shuffle = || {
-            let partitions = HashSet::<_>::from_iter(index.partitions.iter().map(|partition| partition.id));
-            let readers = HashSet::<_>::from_iter(
-                index.partitions.iter().flat_map(|it| list_building_nodes(index, it)),
-            );
+            let is_promotion = id.version > state.create_shuffle_id(index).version;
+            let mut partitions = HashSet::new();
+            let mut readers = HashSet::new();
+            for partition in index.partitions.iter().filter(|it| !is_promotion || it.changed_at >= id.version)
+            {
+                partitions.insert(partition.id);
+                match is_promotion {
+                    true => readers.extend([partition.get_primary_node()]),
+                    false => readers.extend(list_building_nodes(index, partition)),
+                }
+            }
             let readers = Vec::from_iter(readers);
             let cycle_duration = self.pacer.get_cycle_duration(readers.len());
             let max_bytes = self.build_bytes * BUFFER_FACTOR;

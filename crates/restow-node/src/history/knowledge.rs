@@ -15,6 +15,7 @@ impl ReplicaManager {
         self: Arc<Self>,
         request: ReadKnownCommits,
     ) -> Result<NodeKnowledge> {
+        let promises = self.node.history.list_promises(&request.logs);
         // Otherwise the nodes mostly notice that loss and stop, so that no client can observe it.
         if restow_types::InjectedBug::AcknowledgeBeforeSync.is_active() {
             let run_id = self.node.history.run_id;
@@ -22,6 +23,7 @@ impl ReplicaManager {
                 run_id,
                 logs: BTreeMap::new(),
                 directory_versions: Default::default(),
+                promises,
             });
         }
         let mut logs = self.describe_logs(request.logs).await?;
@@ -30,11 +32,16 @@ impl ReplicaManager {
             run_id: self.node.history.run_id,
             logs,
             directory_versions: self.get_directory_versions(),
+            promises,
         })
     }
 
     /// It reads the disk only for replicas that are not open, so a node whose disk has stalled still answers.
     async fn describe_logs(&self, logs: Vec<GroupId>) -> Result<BTreeMap<GroupId, LogKnowledge>> {
+        // Each replica of each table can ask for the run alone.
+        if logs.is_empty() {
+            return Ok(BTreeMap::new());
+        }
         let describe_log =
             |log| (log, LogKnowledge { position: self.node.known_commits.get_position(log), max_epoch: 0 });
         let mut logs = BTreeMap::from_iter(logs.into_iter().map(describe_log));
