@@ -93,7 +93,7 @@ restow-bench scale --cluster FILE --rows 50000000 --days 2 --clients 100 \
 python bench/compare_workloads.py held_out.NAME --rounds 2                             # 8 cores, four at once
 ```
 
-[The benchmarks](../docs/benchmarks.md#the-main-job) have the figures.
+[A later measurement](query-tail.md#outcome) replaces these figures.
 
 - The rate of `main-job` was 0.92 and 1.30 times that of `f1f3d9e`, against a target of 2. Trials of 4 s spread more than the gain.
 - Node CPU time on 12 nodes was 0.82 and 0.90 of that commit's, against 0.4. The last measurement, on 24 cores, gave 0.73.

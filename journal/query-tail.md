@@ -59,3 +59,47 @@ The noise hides small effects, so the choice of a node was also [simulated](../e
 | No hedges | 6.2 against 4.8 to 5.5, in one trial. I had suspected the turns that a late node misses. |
 | Two scan threads a node instead of six; waking every idle thread at once | Within the noise, in one trial each |
 | Version reads at least 8 ms apart | About 7% less node CPU time on the starved cores, but 6 ms more for every query of an idle cluster. A limit that follows the clients' latency was not built. |
+
+## Outcome
+
+`f1f3d9e` and `e6883e0` alternated three times on a 32-core AMD EPYC virtual machine. Its CPUs waited for the host for 53, 11 and 44 s in the former's runs, and 10, 59 and 0 s in the latter's.
+The two commands ran at once, on 8 and on 16 cores. No answer was wrong. [The benchmarks](../docs/benchmarks.md#the-main-job) have `main-job`, and the second trial of 600.
+
+```sh
+restow-bench main-job --rows 30000000 --layout manual --duration 4s --concurrency 32
+restow-bench scale --cluster FILE --rows 50000000 --days 2 --clients 100 --duration 6s --concurrency 100,100,100,100,600,600 --rate 6000
+```
+
+| 600 concurrent queries | Queries/s | p99, ms | p99 over the mean | Node CPU ms |
+|---|---|---|---|---|
+| `f1f3d9e`, first trial | 4,935; 6,838; 7,538 | 465; 333; 265 | 3.8; 3.8; 3.3 | 2.40; 1.90; 1.65 |
+| Second trial | 9,247; 8,047; 8,503 | 207; 248; 211 | 3.2; 3.3; 3.0 | 1.41; 1.63; 1.52 |
+| `e6883e0`, first trial | 16,503; 10,234; 16,585 | 133; 315; 124 | 3.6; 5.4; 3.4 | 0.72; 1.18; 0.71 |
+| Second trial | 14,146; 10,605; 14,752 | 154; 235; 204 | 3.6; 4.2; 5.0 | 0.87; 1.09; 0.80 |
+| New clients, without redirects | 15,111; 11,156; 15,973 | 176; 213; 185 | 4.4; 4.0; 4.9 | 0.79; 1.07; 0.73 |
+| Then new clients, with them | 15,745; 14,572; 16,776 | 156; 198; 161 | 4.1; 4.8; 4.5 | 0.75; 0.82; 0.70 |
+
+The p99 is no longer above `f1f3d9e`'s. But over the mean it is 3.9 against 3.3, in the median, so **part of the longer tail remains**. Redirects took 7 to 13% off the p99, which is within the noise between trials.
+`f1f3d9e` was slower than [the previous measurement](code-layout.md#outcome) found it, at 12,000 queries a second and 1.1 ms. It may not have finished organizing in these shorter trials, so the ratios may flatter the current code.
+
+`main-job` uses neither redirects nor several clients. Its earlier ratio of 0.92 was probably noise: one build's runs differ by 40%.
+
+The loopback interface of 12 nodes carried 45 to 58 MB/s during 50 s of the default appends and 20 queries a second, which is 2.1 times their Arrow bytes. The indexes had 116 copies of 72 partitions.
+
+## What stands in the way
+
+**Node CPU time is 0.57 of `f1f3d9e`'s at saturation and 0.91 at 6,000 queries a second, against a target of 0.4.** At that rate, version reads make most of the 3.3 requests per query, and halve the latency.
+This profile is of `9385d68` at 4,150 queries a second on the busy machine. No function has more than 3% of it.
+
+| Threads of the 12 nodes | % of their CPU time |
+|---|---|
+| Scans, of which about 28% is output, 19% tests, 7% compiling, 4% packing and 9% the response | 40 |
+| Network: requests, version reads, and adding pushed rows to tails. A third is the kernel. | 31 |
+| Merges, flushes and builds of partitions, which had restarted half a minute earlier | 17 |
+| Appends: verification, consensus, splitting and the disk | 12 |
+
+**The rate of `main-job` is 1.25 times `f1f3d9e`'s, against 2.** A trial fails as soon as the 8 cores are saturated. The best run's query took 201 µs in the client and 713 on the nodes, table scans included;
+twice that commit's rate leaves 730 µs for both.
+
+**Python was not measured again; it took 0.24 of DuckDB's CPU time, against 0.15.** With the right index, three templates of `shop_orders` took 210 to 270 µs in the client and 210 to 360 on the node, and DuckDB 1,500 to 4,100.
+In the client, the two socket writes take 15%, pyarrow 10%, compiling the scan 9% and planning 3%. So where DuckDB takes under 3 ms, the fixed cost alone exceeds the target.
