@@ -43,8 +43,9 @@ in a build of 43 s. The earlier build, in a quieter minute, had 74% of all regio
 | **`SCHED_IDLE` only if another index was serving; a starved job boosts the node** | Chosen. A table's first indexes run as before. |
 
 `many_shapes` with 24 million rows had 2.5 cores here, which its queries alone nearly fill. Its median rose 9 times with the earlier build and 38 times with this one, which says nothing about idle cores.
+Beside two builds of 2 s on 6 nodes, a lone stream of table scans took 0.8 and 1.0 times its earlier median, and 1.1 times with the earlier build. That load was too light to tell them apart.
 
-On the final build with 24 million rows, the other cliffs cost these milliseconds of node CPU time, against their nearest good cases: `ts::DATE` 25 against 29, `date_trunc` 6.1 against 7.0, two regions 5.1 against 3.4 for one,
+With these changes and 24 million rows, the other cliffs cost these milliseconds of node CPU time, against their nearest good cases: `ts::DATE` 25 against 29, `date_trunc` 6.1 against 7.0, two regions 5.1 against 3.4 for one,
 three keys 2.4 against 1.1 for one, `SELECT *` by key 1.1 against 1.1, and 228,000 rows 13.2 against 5.2 for 98,000. 1,000 keys scanned 1,497 rows each, and one key 7,109. Beside 3% of continent-wide queries, a region took 1.5 ms.
 
 ## What stands in the way
