@@ -380,3 +380,9 @@ The checks of the trials without a higher append rate took 2 to 15 s, and that o
 4. **The version is still three quarters of a scan's time on its node**, and grows with stolen time.
 
 Not run: growth to 160 nodes, large queries, and a 5-minute trial without faults.
+
+## The final build
+
+**The question.** Since the whole day, placement spreads new containers, followers check append ids, busy nodes redirect scans, and a rack's copies share their rebuilds. None of that has run on 120 machines.
+Do they now hold 60,000 queries a second for 5 minutes, lose and regain a rack at 70,000 without a failure, and sustain 5 million rows a second? What does an update cost at a billion rows?
+One machine has neither the cores nor racks to lose.

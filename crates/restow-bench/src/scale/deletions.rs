@@ -82,16 +82,26 @@ impl Generator {
         Ok(())
     }
 
-    /// Returns the version of the commit. With `commit_id`, a retry returns the first one's.
     async fn delete_shipments(&self, ids: &[i64], commit_id: Option<String>) -> Result<u64> {
+        self.change_shipments(&format!("DELETE FROM {}", self.options.table), ids, commit_id).await
+    }
+
+    /// Runs `change`, a statement without its `WHERE`, on the shipments `ids`. Returns the version of the commit.
+    /// With `commit_id`, a retry returns the first one's.
+    pub(super) async fn change_shipments(
+        &self,
+        change: &str,
+        ids: &[i64],
+        commit_id: Option<String>,
+    ) -> Result<u64> {
         let ids = Vec::from_iter(ids.iter().map(i64::to_string)).join(", ");
-        let statement = format!("DELETE FROM {} WHERE shipment_id IN ({ids})", self.options.table);
-        let delete = async || {
+        let statement = format!("{change} WHERE shipment_id IN ({ids})");
+        let run_statement = async || {
             let commit = StatementCommit::new(commit_id.clone());
             let result = self.client.sql_with_commit(&statement, &SqlOptions::default(), &commit).await?;
             let version = result.get_statistics().version;
-            Ok(Some(version.ok_or_else(|| Error::internal("the deletion names no table version"))?.0))
+            Ok(Some(version.ok_or_else(|| Error::internal("the change names no table version"))?.0))
         };
-        self.exchange.wait_for_value("deleting shipments", delete).await
+        self.exchange.wait_for_value("changing shipments", run_statement).await
     }
 }

@@ -104,6 +104,9 @@ impl Generator {
         repairs.buffer_unordered(REPAIR_CONCURRENCY).try_collect::<()>().await?;
         match self.read_snapshot().await?.get_row_count() {
             stored_row_count if stored_row_count == row_count => Ok(row_count),
+            stored_row_count if stored_row_count > row_count && self.has_earlier_updates().await? => {
+                Ok(row_count)
+            }
             stored_row_count => Err(Error::invalid_input(format!(
                 "table {table:?} has {stored_row_count} rows, but earlier runs appended {row_count}; pass another --table"
             ))),

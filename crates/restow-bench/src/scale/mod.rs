@@ -23,6 +23,7 @@ mod stages;
 mod stress;
 mod system;
 mod timeline;
+mod updates;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -198,6 +199,7 @@ impl Generator {
         let append_plan = AppendPlan::for_trial(options, self.harness.get_row_count());
         self.publish_plan(step, &append_plan).await?;
         let deleted_ids = self.plan_deletions(step, append_plan.rows.start).await?;
+        let updated_ids = self.plan_updates(step, append_plan.rows.start).await?;
         if let (Pacing::Open { rate }, Some(duration)) = (trial.pacing, options.warm_up) {
             let pacing =
                 Pacing::Closed { concurrency: (rate * WARM_UP_LATENCY.as_secs_f64()).ceil() as usize };
@@ -213,11 +215,12 @@ impl Generator {
                 trial.measure(plan.only_kind),
                 self.run_appends(&append_plan, start),
                 self.run_deletions(&deleted_ids, start),
+                self.run_updates(&updated_ids, start),
                 self.run_events(start, plan.has_events)
             )?;
             Ok((start, outcomes))
         };
-        let ((start, ((outcome, usage), appends, deletions, ())), phase) =
+        let ((start, ((outcome, usage), appends, deletions, updates, ())), phase) =
             self.run_phase(step, send_load).await?;
         self.harness.workload.set_hot_point(false);
         let status_after = self.read_status().await;
@@ -231,6 +234,7 @@ impl Generator {
         let mut result =
             GeneratorTrial::new(start, &outcome, usage, &appends, failed_append_count, cluster_usage);
         result.add_deletions(&deletions);
+        result.add_updates(&updates);
         let results = self.exchange.gather_in_order(&format!("{step}/result"), &result).await?;
         let timeline = Timeline::new(options.generator_index, start, &outcome.queries, &appends);
         drop(outcome);

@@ -79,7 +79,10 @@ pub struct Options {
     /// Deletions of one shipment per second
     #[arg(long, value_name = "RATE", help_heading = "Load", default_value_t = 0.0, value_parser = parse_rate)]
     pub delete_rate: f64,
-    /// The shipments per deletion, each of about 300 rows
+    /// Updates per second, each of which sets a column of one shipment to itself
+    #[arg(long, value_name = "RATE", help_heading = "Load", default_value_t = 0.0, value_parser = parse_rate)]
+    pub update_rate: f64,
+    /// The shipments per deletion or update, each of about 300 rows
     #[arg(long, value_name = "N", help_heading = "Load", default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::new().range(1..=1000))]
     pub delete_shipments: usize,
     /// Whole-table scans per second

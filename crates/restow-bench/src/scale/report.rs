@@ -133,6 +133,12 @@ impl GeneratorTrial {
         }
     }
 
+    pub(super) fn add_updates(&mut self, samples: &[Sample]) {
+        for sample in samples {
+            self.operations.entry("update".to_owned()).or_default().add_sample(Some(sample));
+        }
+    }
+
     fn merge(&mut self, other: Self) {
         self.answered_rate += other.answered_rate;
         self.client_cpu_seconds += other.client_cpu_seconds;
