@@ -374,9 +374,15 @@ The checks of the trials without a higher append rate took 2 to 15 s, and that o
 
 ### What stands in the way
 
-1. **A rack that returns fails queries**, although losing it fails next to none. After a power loss that lasted for 20 s, on every client. The cause was not traced. Its nodes have cold caches and copies that are behind.
+1. **A rack that returns fails queries**, although losing it fails next to none. After a power loss that lasted for 20 s, on every client. [Its copies were being replaced](rack-failures.md) at that moment.
 2. **A generator that loses a third of its time rejects its excess.** It no longer collapses, but its rejections set the p99 of the whole run.
 3. **Appends follow their leaders' hosts.** At 60,000 queries a second, staging took 78 ms against 15 ms on idle servers, and nodes fetched rows 315 times a second because the feed was late.
 4. **The version is still three quarters of a scan's time on its node**, and grows with stolen time.
 
 Not run: growth to 160 nodes, large queries, and a 5-minute trial without faults.
+
+## The final build
+
+**The question.** Since the whole day, placement spreads new containers, followers check append ids, busy nodes redirect scans, and a rack's copies share their rebuilds. None of that has run on 120 machines.
+Do they now hold 60,000 queries a second for 5 minutes, lose and regain a rack at 70,000 without a failure, and sustain 5 million rows a second? What does an update cost at a billion rows?
+One machine has neither the cores nor racks to lose.

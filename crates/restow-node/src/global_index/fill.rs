@@ -17,6 +17,7 @@ use restow_types::{Error, Result, RowIdSet};
 use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 
+use super::catch_up::share_catch_ups;
 use super::copy::BuildRole;
 use super::{FollowerState, IndexFollower, PartitionCopy, run_while_ok};
 use crate::process::metrics::metric;
@@ -101,9 +102,14 @@ impl IndexFollower {
                 }
             }
             self.extend_coverage(&state, &mut fills);
-            for ((_, row_ids, _), copies) in groups {
-                fills
-                    .spawn(Fill { follower: self.clone(), state: state.clone(), copies, row_ids }.run_fill());
+            let new_fills = groups.into_iter().map(|((_, row_ids, ..), copies)| Fill {
+                follower: self.clone(),
+                state: state.clone(),
+                copies,
+                row_ids,
+            });
+            for fill in share_catch_ups(new_fills.collect()) {
+                fills.spawn(fill.run_fill());
             }
         }
     }
