@@ -88,6 +88,10 @@ Where the time went after step 1:
 8 parts, the scan decodes only those, into a struct with a column for each. That replaced the lists of `Null` elements that served `array_length`. Strings with a dictionary still decode all their
 codes, since a function then runs once for each entry. Keeping a prefix of each array would have left the functions unchanged, but gains nothing for `samples[100]`.
 
+The lengths were at first read without a check of the chunk's element type, which the encoder infers from the bytes. Arrays of booleans or small integers also parse as strings or as wider
+numbers, so `array_length` in a scan gave 1 for an empty `BOOLEAN[]`, or half of an even length. A model that had not written the code found that by comparing random queries with DuckDB; the
+existing tests' elements fit only their own type. Such a chunk is now decoded whole. `test_lengths_are_exact_if_the_stored_bytes_fit_another_type` failed in four of its six cases before.
+
 Eleven new queries were then written without a look at the code that they use. The table has the ratio of CPU time to DuckDB's with parts alone, for 1.5 to 2 million rows on a saturated machine, one figure for each run.
 
 | Query | Ratio | Later change |

@@ -250,6 +250,17 @@ def test_array_functions_give_the_same_results_in_a_scan_and_in_the_client(
     assert_same_values(grouped.to_arrow(), projected.to_arrow(), type_name, is_ordered=True)
 
 
+@pytest.mark.parametrize("type_name", ["bool", "int8", "int32"])
+@pytest.mark.parametrize("lengths", [[0, 1, 2, 3, 5, 9, 40], [2, 4, 8, 16]], ids=["any", "even"])
+def test_lengths_are_exact_if_the_stored_bytes_fit_another_type(client, table_name, type_name, lengths):
+    generator = random.Random(1)
+    lists = [generator.choices([0, 0, 0, 1], k=generator.choice(lengths)) for _ in range(3000)]
+    arrays = pa.array(lists, pa.list_(pa.int64())).cast(pa.list_(pa.type_for_alias(type_name)))
+    client.append(table_name, pa.table({"a": arrays}), create=True)
+    result = client.sql(f"SELECT sum(array_length(a)) FROM {table_name}").to_arrow()
+    assert result.column(0).to_pylist() == [sum(map(len, lists))]
+
+
 @pytest.mark.parametrize("type_name", ELEMENTS)
 def test_subscripts_give_the_same_elements_in_a_scan_and_in_the_client(client, table_name, type_name):
     element_type, values = ELEMENTS[type_name]

@@ -256,7 +256,8 @@ impl<'a> Arrays<'a> {
             element_type.is_primitive() && element_type.primitive_width() == stored_type.primitive_width();
         let reads_elements = parts.is_none_or(|parts| parts != [ArrayPart::Length]);
         let mask = match selection {
-            _ if *element_type != stored_type && !has_same_width && reads_elements => return Ok(None),
+            // The same bytes divide into another number of elements then, so the stored lengths do not apply either.
+            _ if *element_type != stored_type && !has_same_width => return Ok(None),
             Selection::All => None,
             Selection::Mask(mask) => Some(mask),
             Selection::Indexes(_) => return Ok(None),
@@ -479,6 +480,15 @@ mod tests {
         assert!(coded_lists.as_list::<i32>().values().as_any_dictionary_opt().is_some());
         coded_lists.to_data().validate_full().unwrap();
         assert_eq!(decode_lists(&chunk, None, &DataType::Utf8).unwrap(), Some(lists));
+    }
+
+    #[test]
+    fn lengths_are_never_those_of_another_element_type() {
+        for lists in list_cases(ROW_COUNT) {
+            let chunk = encode_chunk(&encode_arrays(&lists).unwrap());
+            let lengths = chunk.as_view().decode_arrays(None, &DataType::UInt8, Some(&[ArrayPart::Length]));
+            assert_eq!(lengths.unwrap(), None, "{}", lists.value_type());
+        }
     }
 
     #[test]
