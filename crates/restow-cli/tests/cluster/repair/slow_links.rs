@@ -113,7 +113,8 @@ async fn nodes_are_ready_with_a_container_in_one_rack_while_the_only_other_rack_
     let client = cluster.create_client();
     crate::values::create_table(&client, 1000).await;
     crate::values::append_batches(&client, 0..10).await;
-    assert!(!client.describe_cluster().await.unwrap().single_rack_containers.is_empty());
+    let snapshot = client.get_table_snapshot(crate::values::TABLE).await.unwrap();
+    assert!(!snapshot.containers[0].replicas.contains(&cluster.get_nodes()[4].id));
     wait_until("the running nodes are ready", async || {
         let status = run_restow_json(&cluster, &["status"]).await;
         status["is_healthy"] == false && (0..4).all(|index| status["nodes"][index]["state"] == "ready")
