@@ -6,9 +6,9 @@ use futures::future::select_all;
 
 use super::*;
 
-/// Reads the first partition, and takes milliseconds.
+/// Reads the first partition, and takes milliseconds each time, since a node caches no distinct counts.
 const SLOW_QUERY: &str =
-    "SELECT count(*) FROM events WHERE key < 250 AND sin(noise) + cos(id) + ln(id + 1) > -5";
+    "SELECT count(DISTINCT key) FROM events WHERE key < 250 AND sin(noise) + cos(id) + ln(id + 1) > -5";
 const FLOOD_CLIENT_COUNT: usize = 16;
 const QUERIES_PER_CLIENT: usize = 4;
 
