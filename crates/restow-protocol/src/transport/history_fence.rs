@@ -8,7 +8,7 @@
 //! Clients have no list. A node that has just started serves them once it has met a peer, or after a short wait.
 
 use std::collections::BTreeMap;
-use std::io;
+use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
@@ -18,11 +18,11 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Fuse, FusedFuture};
 use restow_types::directory::IncarnationLists;
 use restow_types::{NodeId, deserialize, serialize};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, timeout_at};
 
-use super::handshake::{ReadHalf, Stream};
+use super::handshake::{ReadHalf, Stream, WriteHalf};
 
 /// The id of a process that has the nodes' token but no data, such as a tool.
 const NO_HISTORY_ID: u64 = 0;
@@ -46,6 +46,16 @@ struct FenceState {
 impl FenceState {
     fn get_history_id(&self) -> u64 {
         self.incarnations.compute_id().unwrap_or(EMPTY_HISTORY_ID)
+    }
+
+    /// Returns whether the connection that `peer` has opened at `admitted` must end.
+    fn excludes_peer(&self, peer: NodeId, admitted: &Self) -> bool {
+        let admitted_count = admitted.incarnations.directory.len();
+        let mut later = self.incarnations.directory.iter().skip(admitted_count);
+        self.isolation_count != admitted.isolation_count
+            || self.min_incarnation_counts.get(&peer) > Some(&admitted_count)
+            || later
+                .any(|it| !it.participants.contains_key(&peer) || (it.directory.is_some() && !it.is_forced))
     }
 }
 
@@ -132,19 +142,35 @@ impl HistoryFence {
             !counts.is_empty()
         });
     }
+}
 
-    /// Returns once the connection that `peer` has opened at `admitted` must end.
-    async fn wait_for_exclusion(self: Arc<Self>, peer: NodeId, admitted: FenceState) {
-        let is_excluded = |state: &FenceState| {
-            let admitted_count = admitted.incarnations.directory.len();
-            let mut later = state.incarnations.directory.iter().skip(admitted_count);
-            state.isolation_count != admitted.isolation_count
-                || state.min_incarnation_counts.get(&peer) > Some(&admitted_count)
-                || later.any(|it| {
-                    !it.participants.contains_key(&peer) || (it.directory.is_some() && !it.is_forced)
-                })
-        };
-        _ = self.state.subscribe().wait_for(is_excluded).await;
+/// The terms on which a connection was opened.
+#[derive(Clone)]
+struct Admission {
+    peer: NodeId,
+    admitted: FenceState,
+    current: watch::Receiver<FenceState>,
+    is_excluded: bool,
+}
+
+impl Admission {
+    fn new(fence: &HistoryFence, peer: NodeId, admitted: FenceState) -> Self {
+        let mut current = fence.state.subscribe();
+        // The state can have changed during the handshake.
+        current.mark_changed();
+        Self { peer, admitted, current, is_excluded: false }
+    }
+
+    /// Fails once the connection must end. Without a change of the fence, it takes no lock.
+    fn check_exclusion(&mut self) -> io::Result<()> {
+        if self.current.has_changed().unwrap_or(true) {
+            self.is_excluded |= self.current.borrow_and_update().excludes_peer(self.peer, &self.admitted);
+        }
+        if self.is_excluded { Err(create_mismatch_error()) } else { Ok(()) }
+    }
+
+    async fn wait_for_exclusion(mut self) {
+        _ = self.current.wait_for(|state| state.excludes_peer(self.peer, &self.admitted)).await;
     }
 }
 
@@ -195,8 +221,11 @@ pub(super) async fn compare_histories(
         _ = fence.has_met_peer.set(());
     }
     let reader = std::mem::replace(&mut stream.reader, Box::new(tokio::io::empty()));
-    let exclusion = Arc::clone(fence).wait_for_exclusion(peer, state).boxed().fuse();
-    stream.reader = Box::new(FencedReader { reader, exclusion });
+    let writer = std::mem::replace(&mut stream.writer, Box::new(tokio::io::sink()));
+    let admission = Admission::new(fence, peer, state);
+    let exclusion = admission.clone().wait_for_exclusion().boxed().fuse();
+    stream.reader = Box::new(FencedReader { reader, admission: admission.clone(), exclusion });
+    stream.writer = Box::new(FencedWriter { writer, admission });
     Ok(())
 }
 
@@ -204,9 +233,10 @@ fn create_mismatch_error() -> io::Error {
     io::Error::other("the two nodes have different histories; see `restow status`")
 }
 
-/// Fails once `exclusion` has completed.
 struct FencedReader {
     reader: ReadHalf,
+    admission: Admission,
+    /// Wakes an idle reader. It can stay pending after the exclusion while its task has no budget left.
     exclusion: Fuse<BoxFuture<'static, ()>>,
 }
 
@@ -219,6 +249,70 @@ impl AsyncRead for FencedReader {
         if self.exclusion.is_terminated() || self.exclusion.poll_unpin(context).is_ready() {
             return Poll::Ready(Err(create_mismatch_error()));
         }
+        self.admission.check_exclusion()?;
         Pin::new(&mut self.reader).poll_read(context, buffer)
+    }
+}
+
+/// Keeps a call that has arrived before the exclusion from being answered with a later state.
+struct FencedWriter {
+    writer: WriteHalf,
+    admission: Admission,
+}
+
+impl AsyncWrite for FencedWriter {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.admission.check_exclusion()?;
+        Pin::new(&mut self.writer).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.writer.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.writer).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.writer).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_excluded_peer_gets_no_response_to_an_earlier_request() {
+        let [caller_fence, server_fence] =
+            [1, 2].map(|id| HistoryFence::new(NodeId(id), IncarnationLists::default(), true));
+        let (caller, server) = tokio::io::duplex(1024);
+        let (mut caller, mut server) = (Stream::new(caller), Stream::new(server));
+        tokio::try_join!(
+            compare_histories(&mut caller, Some(&caller_fence), NodeId(2)),
+            compare_histories(&mut server, Some(&server_fence), NodeId(1))
+        )
+        .unwrap();
+        server_fence.exclude_peers(&[NodeId(3)], 1);
+        server.writer.write_u8(1).await.unwrap();
+
+        server_fence.exclude_peers(&[NodeId(1)], 1);
+        server.writer.write_u8(2).await.unwrap_err();
+        server.writer.write_u8(3).await.unwrap_err();
+        server.reader.read_u8().await.unwrap_err();
+
+        drop(server);
+        let mut received = Vec::new();
+        caller.reader.read_to_end(&mut received).await.unwrap();
+        assert_eq!(received, [1]);
     }
 }
