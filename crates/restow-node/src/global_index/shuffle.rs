@@ -12,7 +12,7 @@ use restow_protocol::Authenticated;
 use restow_protocol::messages::index_feed::{ExtractRows, ExtractionCursor, ExtractionTarget, RowSource};
 use restow_protocol::messages::index_shuffle::{ShuffleId, ShuffleRows, ShuffledRows};
 use restow_protocol::page_payload::get_decoded_size;
-use restow_types::{Error, NodeId, Result, TableId};
+use restow_types::{Error, ErrorKind, NodeId, Result, TableId};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -97,6 +97,15 @@ impl ShuffleCall<'_> {
         self.service.extract_build_page(request, OWN_PAGE_DURATION, is_deferrable).await.map(Some)
     }
 
+    /// A buffered first page names the version of the next ones, so every retry would continue in the expired version.
+    fn evict_expired_page(&self, source: &RowSource, error: &Error) {
+        if let Some((shuffle, _)) = &self.shuffle
+            && error.kind == ErrorKind::VersionExpired
+        {
+            shuffle.buffer.lock().evict_page(&PageKey::new(source, ExtractionCursor::default()));
+        }
+    }
+
     /// Returns `None` if the page is no longer shared.
     async fn wait_for_page(
         &self,
@@ -154,7 +163,8 @@ impl GlobalIndexService {
             && (batches.is_empty() || (byte_count < request.max_bytes && Instant::now() < deadline))
         {
             let manifest = response.position.map_or(source.manifest, |(manifest, _)| manifest);
-            let page = match call.read_page(&RowSource { manifest, ..source.clone() }, cursor).await {
+            let result = call.read_page(&RowSource { manifest, ..source.clone() }, cursor).await;
+            let page = match result.inspect_err(|error| call.evict_expired_page(source, error)) {
                 Ok(Some(page)) => page,
                 // The caller attributes an error to the first of its sources.
                 Err(error) if response.finished_source_count == 0 => return Err(error),
