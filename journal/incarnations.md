@@ -135,6 +135,10 @@ From reading, that was the token version, which the incarnation itself raises. T
 - A table's replica that is released ends its connections to the participants that have not confirmed the list.
 - A branch's epoch covers the jump that the previous incarnation gave the fences. A replica that had not applied that fence fell one short, and late nodes would have quarantined the container.
 
+An independent check then saw an empty quarantine in about 3 of 150 reboots of 21 nodes: a late node had again copied the token version before the list. Only the reading half of a
+connection was fenced, so a call that had arrived before the adoption could be answered after it. Both halves now check the fence at each use. That path was found by reading, and
+the same script then had no quarantine in 300 reboots.
+
 One path remains, from reading. A participant that misses the list for over a second can learn a new fence from a container's peer, and pass it to a silent node, which then quarantines
 its replica of that container. That has no test.
 

@@ -107,3 +107,9 @@ At 3,000 queries a second, the node with the most single copies, 7, was killed. 
 | 12, 256 MiB | 4.8 | **303 MiB**, of which 77 is the executable |
 
 At the least limit, 100 clients and the builds leave the caches at their minimum, and the limit is not held.
+
+## A buffered page of an expired version
+
+In one of eight overloaded fault runs, a node retried a fill for 2.5 minutes with an expired container version. A shuffle buffers a container's first page until all its readers
+have asked, and that page names the version of the next ones. The retries kept the buffer alive, so the build never ended. A `VersionExpired` now evicts that page.
+The cause is from the logs and the code, and no test reproduces it.
