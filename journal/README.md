@@ -13,7 +13,7 @@ code as it was when they were written, in the terms of that time. [The manual](.
 | Self-organization | [advisor](advisor.md), [learned-layout](learned-layout.md), [quad-tree](quad-tree.md), [pooled-evidence](pooled-evidence.md), [whole-container-design](whole-container-design.md), [recent-rows-and-sizes](recent-rows-and-sizes.md), [review-cost](review-cost.md), [hash-indexes](hash-indexes.md) |
 | Load and scale | [overload](overload.md), [admission](admission.md), [scaling](scaling.md), [many-machines](many-machines.md), [long-run](long-run.md), [cost-of-fixes](cost-of-fixes.md), [version-reads](version-reads.md), [row-feed](row-feed.md), [index-upkeep](index-upkeep.md), [global-indexes](global-indexes.md), [index-builds](index-builds.md), [partial-coverage](partial-coverage.md) |
 | Clients and network | [transport](transport.md), [security](security.md), [gateway](gateway.md), [gateway-tokens](gateway-tokens.md), [postgres-protocol](postgres-protocol.md), [python-package](python-package.md) |
-| Benchmarks | [where-the-time-goes](where-the-time-goes.md), [benchmark-cost](benchmark-cost.md), [benchmark-method](benchmark-method.md), [peer-tuning](peer-tuning.md), [herd](herd.md) |
+| Benchmarks | [where-the-time-goes](where-the-time-goes.md), [benchmark-cost](benchmark-cost.md), [benchmark-method](benchmark-method.md), [peer-tuning](peer-tuning.md), [herd](herd.md), [earlier-figures](earlier-figures.md) |
 | Other | [crate-structure](crate-structure.md), [load-controls](load-controls.md) |
 
 ## Bugs

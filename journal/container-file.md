@@ -88,4 +88,4 @@ of 40 or more. The ranges cover three runs.
 |---|---|
 | One append of 10 million telemetry rows from memory | 1,150 to 3,250 MB/s of Arrow |
 
-Appends of 10,000 rows take 9 ms, and 12 to 19 ms at p99; see [benchmarks.md](../docs/benchmarks.md#measured-on-release-010).
+Appends of 10,000 rows take 9 ms, and 12 to 19 ms at p99; see [the earlier figures](earlier-figures.md#release-010).

@@ -22,7 +22,7 @@ millisecond and spin, and the peers' would not, which compares nothing.
 
 ## Results
 
-docs/benchmarks.md has the table. Every system is bound by CPU, and the rate until the last rewrite ends flatters
+[Another entry](earlier-figures.md#release-010) has the wasted bytes. Every system is bound by CPU, and the rate until the last rewrite ends flatters
 Restow: Lance's retry backoff leaves a tail of 6 idle seconds after a 5-second phase. CPU time per commit is the
 steadier figure, and by that Restow is 1.1 to 1.3 times as fast as Lance, not 2.
 

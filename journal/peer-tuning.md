@@ -94,7 +94,7 @@ No answer was wrong, of 895,935.
 
 | Other target | Result | |
 |---|---|---|
-| [Appends](../docs/benchmarks.md#measured-on-release-010) at 200 MB/s, and p99 ≤ 20 ms for 10,000 rows | 457 to 562 MB/s; 12 to 19 ms | Met |
+| [Appends](earlier-figures.md#release-010) at 200 MB/s, and p99 ≤ 20 ms for 10,000 rows | 457 to 562 MB/s; 12 to 19 ms | Met |
 | [No more bytes than zstd Parquet](block-format.md) | 0.60 to 0.98 times as many | Met |
 | [Cold data](cold-data.md): 3 times the best peer | The mix 5.4 to 6.2 times; lookups 2.0 to 2.1 | Met for the mix, missed for lookups and scans |
 | Cold scans at 70% of the disk's bandwidth | 29 to 75% | Missed |

@@ -157,7 +157,7 @@ the rewrites that need a first scan.
 Each page of a scan sends the groups and distinct values that it has met, so the bytes received grow with their number,
 even if a `LIMIT` or a count makes the result small. The exception is an ungrouped `count(DISTINCT x)` of integers or dates within a
 range of 16 million, for which a page takes one bit for each value of the range. The client merges them on all its cores. It runs the rest of a large
-query, such as joins, windows and sorts, on up to eight. [benchmarks.md](../docs/benchmarks.md#analytical-queries) has the figures.
+query, such as joins, windows and sorts, on up to eight. [Another entry](earlier-figures.md#analytical-queries-before-exchanges) has the figures.
 
 Inner joins run in the written order wherever the order of their rows can show. Elsewhere, if two or more of their tables have
 over 100,000 rows, the smallest table is joined first, and so filters a large one before that meets another.
