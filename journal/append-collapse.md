@@ -85,12 +85,23 @@ files would slow cold queries for ever. Its gain was not isolated.
 | Time to recover, s | 9.9, 1.3 | 1.0, 2.3 |
 | Query p99, ms; 5 or 6 alone | 396, 291 | 308, 294 |
 
+## On cores of their own
+
+One run of each at commit `23305401`, with 12 nodes on a 32-core AMD EPYC. The second and third ran at the same time, on separate cores and one disk.
+
+| Load | Result |
+|---|---|
+| `bench/measure_ingest.py --seconds 20`, nodes on 8 cores | A row takes 0.99 µs without indexes and 3.35 with them, and a byte is written 5.8 and 7.6 times. |
+| `bench/measure_ingest.py --seconds 0`, nodes on 8 cores | The peak is 2.66 million rows a second. At three times that, **64%** of it is committed, 2,603 of 3,496 appends are rejected, and the others take 3.8 s in the median. Recovery takes 2.6 s. Query p99 is 2 ms alone, 146 at the peak, 264 in the overload and 123 after it. |
+| 1, 3 and 10 times 23 MB/s beside 200 queries a second, all on 12 cores | Query p99 is 15, 19 and **184 ms**, with the nodes on 2.3, 3.8 and 10.2 cores. Append p99 is 382, 47 and 1,068 ms. Nothing fails. |
+
 ## What stands in the way
 
 | Target | Obstacle |
 |---|---|
 | 5 million rows a second at a query p99 of 100 ms | The slowest of the 120 machines were idle 5 to 15% of the time. Network threads took 40 cores and the tunnel and kernel 65, against about 15 for the indexes. A local profile of those threads is flat: the kernel has 25% of it, the runtime 17%, and no function of Restow's 1%. Each append costs every node a part and a delta. |
 | Append p99 within twice its idle value | A leader that becomes slow after its placement keeps its container, and its stream has no other. It should hand over. |
-| Queries unharmed past the capacity | Admission follows the indexes' backlog, so the cores stay saturated, as the table above shows. |
+| 90% of the peak in an overload | Runs have given 64 to 110% on different machines and sizes. The 64% is not traced: that run recorded neither the nodes' CPU time nor the disk's load, so it does not show whether the nodes were idle after the clients' rejections, or waited for the shared disk. |
+| Queries unharmed past the capacity | Admission follows the indexes' backlog, so the cores stay saturated, as the tables above show. |
 | 1 µs of upkeep for each row | Unchanged. Flushes and spills alone took 1.4 µs in that profile, and 2.2 µs at full size, because [each row is encoded twice](index-upkeep.md#what-stands-in-the-way). |
 | 460 machines | Every append still reads its route from the log's leader and publishes there, and a new container costs that leader about ten calls. Not run again. |

@@ -48,6 +48,7 @@ A cursor cannot resume only some rows of a zone. So if the second scan does not 
 |---|---|---|
 | Before | 695; 467; 394 | 113 ms (16.2%) |
 | After | 695; 230; 80 | 19.5 ms (2.8%) |
+| After, on 8 cores of its own | 670; 118; 40 | 15.9 ms (2.4%) |
 
 ## Limits
 

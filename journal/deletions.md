@@ -93,7 +93,7 @@ copied them under new ids, and an interrupted command lost the ids for good. The
 ## Measurements
 
 `bench/measure_changes.py`: 12 node processes, 10 million rows, one Python client, medians in ms. Other work kept the load average of the 32 cores between 75 and 130,
-so only ratios within a run mean much. No run on an idle machine has been made.
+so only ratios within a run mean much. [The last section](#on-a-quiet-machine) has runs on quiet cores.
 
 | | First release build | Two runs with the present set and lookup | Target |
 |---|---|---|---|
@@ -159,6 +159,18 @@ global indexes, 72 concurrent queries, and trials of 8 s in turn. None of the 66
 So the target of 90% **is missed**. The run is harder than the target: up to twice as many rows were deleted, all of them in recent shipments, which the queries read most. The profiles
 explain about a quarter of the added 0.2 ms, and the cause of the rest is unknown, since that machine was not profiled. Each table learns its own layout, and this run had no control
 for that. The script now also compares the tables before any deletion, and with deletions but no changes.
+
+A second run, at commit `23305401` on an idle machine of the same kind, had those controls. No answer was wrong, and no query failed.
+
+| The second table | Queries/s of the first | Of the second | Ratio | Node CPU ms for a query |
+|---|---|---|---|---|
+| No deletions | 14,099 | 14,544 | 1.03 | 0.71; 0.68 |
+| 1.45% deleted, no changes | 14,789 | 14,178 | 0.96 | 0.67; 0.72 |
+| 1.44% deleted, 20 changes a second | 14,822 | 13,395 | 0.90 | 0.62; 0.77 |
+| 1.7% | 15,142 | 13,363 | 0.88 | 0.62; 0.78 |
+| 2.0% | 14,605 | 13,302 | 0.91 | 0.65; 0.78 |
+
+The median is 90%, but relative to the first row it is 86 to 88%, so the target is **still narrowly missed**, with more rows deleted than it names. The deleted rows cost about 7% of the rate, and the changes about 6% more.
 
 What stands in the way is that a scan decodes and tests the id of every row that it selects. Only a stored mask for each zone avoids that, and at 20 changes a second it would need
 an index from ids to positions, of an estimated 2 to 6 bytes a row, to stay current.

@@ -37,3 +37,27 @@ the steadier figure.
 | `hits`: 43 queries, 10 million rows, two runs | 0.94, 0.95 | 0.75, 0.78 |
 
 Restow was slowest where millions of groups or rows crossed the network, which led to [exchanges](exchanges.md).
+
+## JSON and arrays, before the decoding of parts
+
+Three nodes, the client and DuckDB 2.0.1 shared 8 cores of an idle AMD EPYC machine, and every answer was compared. Each range covers three runs.
+
+| Queries | CPU time over DuckDB's |
+|---|---|
+| 8 on fields of short, wide and deep documents | 0.38 to 0.96 |
+| A field of documents that repeat | 0.09 to 0.11 |
+| 11 searches, lengths, extremes, sums and groupings of arrays | 0.07 to 0.87 |
+| The maximum of one element of 8 doubles | 0.92 to 1.13 |
+| 3 aggregates over `unnest` | 0.15 to 0.45 |
+
+## Appends to a table with global indexes, on a busy machine
+
+`python bench/measure_ingest.py` ran 12 nodes with two indexes, on a machine whose other jobs kept three threads runnable for each core, so its times are upper bounds. A miss is bold.
+
+| Options | Figure | Target | Measured |
+|---|---|---|---|
+| `--node-cores 5 --memory-limit 1GiB --seconds 20`, `--row-rate` 600,000 or 800,000; three runs | Node CPU time that the indexes add to a row's 1.1 µs | 1 µs | **2.5 to 3.2 µs** |
+| | Bytes written for each byte appended; 5.8 without indexes | 8 | 7.6 to 7.9 |
+| `--node-cores 4 --memory-limit 768MiB --overload-seconds 14`; one run | Rows committed at three times the peak, relative to the peak | 90% | 110% |
+| | Time until no append fails or takes 1 s, once the load is half of the peak | 5 s | **5.7 s** |
+| | Query p99 meanwhile, of which none failed; 5 ms alone | 10 ms | **176 ms** |

@@ -161,6 +161,51 @@ so few rows that they cannot gain at all, so the other 18 would need 3.4.
 Some of the imbalance was the greedy assignment, which can give a node three of 24 containers. Chains of moves between replicas now remove that; its gain has not been measured. A stripe still has whole blocks,
 and a thread has about three.
 
+### On cores of their own
+
+The twenty queries at commit `23305401`, on a 32-core AMD EPYC, in wall time. Each figure is the median of three executions that alternated with DuckDB's on the same cores, and every result was equal.
+The first run on 6 nodes and the runs on 3 and 12 had the machine to themselves. The other two ran partly beside a benchmark of appends on other cores.
+
+| Query | 6 nodes on 8 cores, ms | Over DuckDB, three runs | 3 nodes on 6 cores; 12 on 24, ms | Speedup; DuckDB's |
+|---|---|---|---|---|
+| `window_dwell_time` | 900 | 0.40, 0.38, 0.39 | 982; 445 | 2.2; 2.9 |
+| `window_trip_distance` | 954 | 0.94, 0.87, 0.87 | 992; 452 | 2.2; 2.9 |
+| `window_moving_average` | 586 | 0.54, 0.60, 0.54 | 696; 417 | 1.7; 2.4 |
+| `asof_calibration` | 230 | 0.26, 0.26, 0.27 | 361; 285 | 1.3; 2.2 |
+| `asof_one_customer` | 28 | 0.13, 0.10, 0.10 | 36; 30 | 1.2; 2.2 |
+| `lateral_latest_reading` | 12 | 0.11, 0.10, 0.09 | 10; 12 | 0.8; 1.8 |
+| `join_customers` | 92 | 1.53, 1.84, 1.68 | 111; 74 | 1.5; 2.3 |
+| `join_shipments` | 208 | 1.52, 1.65, 1.85 | 210; 260 | 0.8; 1.5 |
+| `join_tier_history` | 337 | 1.61, 1.79, 1.60 | 385; 259 | 1.5; 2.4 |
+| `self_join_next_reading` | 699 | 1.56, 1.61, 1.67 | 847; 431 | 2.0; 2.2 |
+| `group_shipment_hours` | 333 | 1.44, 1.44, 1.56 | 454; 232 | 2.0; 2.8 |
+| `group_duplicate_keys` | 240 | 0.96, 0.94, 1.05 | 338; 191 | 1.8; 2.0 |
+| `distinct_by_day` | 223 | 1.28, 1.15, 1.21 | 205; 156 | 1.3; 2.1 |
+| `distinct_readings` | 261 | 1.59, 1.60, 1.64 | 360; 180 | 2.0; 2.0 |
+| `percentiles_by_carrier` | 249 | 1.33, 1.18, 1.09 | 245; 150 | 1.6; 1.6 |
+| `percentiles_by_shipment` | 201 | 0.73, 0.71, 0.76 | 266; 151 | 1.8; 2.8 |
+| `deduplicate_row_number` | 716 | 1.06, 1.10, 1.03 | 1,038; 508 | 2.0; 2.2 |
+| `deduplicate_arg_max` | 1,277 | 2.26, 2.25, 2.24 | 1,681; 916 | 1.8; 2.4 |
+| `latest_arg_max` | 99 | 1.19, 1.37, 1.16 | 132; 96 | 1.4; 2.1 |
+| `latest_distinct_on` | 103 | 0.35, 0.43, 0.37 | 105; 104 | 1.0; 2.9 |
+| Geometric mean | | 0.80, 0.81, 0.80 | | 1.53; 2.25 |
+
+The aims of a mean of 1.0, from 1.02, and of 2.5 for each query hold. That of a speedup of 3 **is missed**, near the bound of 1.67 that the CPU times above gave. DuckDB does not reach it on these cores
+either. On 12 nodes the mean is 1.03 of its time and the worst query 2.87; on 3 nodes, 0.70 and 2.17. The queries that gain least take under 0.4 s on 3 nodes.
+
+On 12 nodes with 60 million rows and 10 cores, the aim is twice DuckDB's CPU time, for the nodes and the client together. Each figure is from one run of at least three executions.
+
+| Query | CPU ms | DuckDB's | Ratio |
+|---|---|---|---|
+| The latest time; the latest row of 28,000 devices | 1,040; 2,883 | 1,333; 1,732 | 0.78; 1.66 |
+| Top 10 of 248,000 shipments | 5,453 | 2,506 | **2.18** |
+| A percentile of 8; of 19,000 groups | 2,351; 4,362 | 2,061; 3,868 | 1.14; 1.13 |
+| A join with 99,000; with 101,000 keys | 1,780; 2,838 | 1,998; 2,144 | 0.89; 1.32 |
+| A join with one geofence | 8.4 | 106 | 0.08 |
+| A polygon of 4,000 vertices, against Restow's time for 8 | 100 | Restow: 69 | 1.44 |
+
+Only the top 10 misses it. Its last profile was led by [cache misses](#cache-misses-of-hash-tables) in each thread's own table of groups.
+
 ## Next steps
 
 1. A typed state for [`arg_max`](ungrouped-rows.md#what-stands-in-the-way).

@@ -72,7 +72,7 @@ were not built separately, so the last column names those that a query uses.
 
 After step 2, the label filter still compared strings for two fifths of its time: a short last chunk of elements has no dictionary, and its whole zone
 lost the codes. Such a chunk now adds its values to the entries, which took the ratio from 1.25 to 0.55, though on another machine.
-[The ratios after step 2](../docs/benchmarks.md#json-arrays-and-the-gateway) are below 1 in every run, except that of one element of short arrays, which is a tie.
+[The ratios after step 2](earlier-figures.md#json-and-arrays-before-the-decoding-of-parts) are below 1 in every run, except that of one element of short arrays, which is a tie.
 
 Where the time went after step 1:
 
@@ -106,9 +106,61 @@ Eleven new queries were then written without a look at the code that they use. T
 | `ORDER BY readings[n] LIMIT 10` | 2.05 | A top-k scan evaluates a computed first key by itself, and decodes only the rows within its bound |
 | `list_max(readings[n:8])` | 2.18 | Slices run on the nodes, with a kernel for constant bounds; the client used to evaluate them |
 
-**The later changes are tested but not timed**, so the aim is not shown to hold for the first row and the last five. The first queries of a column also pay for what DuckDB's do not: a node reads and verifies
+The next section times the later changes together. The first queries of a column also pay for what DuckDB's do not: a node reads and verifies
 a chunk three times before it caches it, and three replicas share the six rounds. Reading, checksums and page faults took over 30% of the nodes' time in the run with 1.26 and 1.87. A checksum covers a whole chunk, so that
 part does not shrink with the number of decoded elements.
+
+## All queries on cores of their own
+
+`bench/compare_nested.py --rows 3000000` ran three times at commit `23305401`, on 8 cores of a 32-core AMD EPYC. Other benchmarks used 18 of its other cores for part of that time. CPU times are the script's,
+with 4 threads for DuckDB. For wall times, a timer was added around each query, and a second DuckDB with 8 threads ran it too.
+
+| Query | CPU time over DuckDB's | Wall time over DuckDB's | Restow's median ms: CPU; wall |
+|---|---|---|---|
+| JSON filter | 0.78, 0.81, 0.84 | 0.75, 0.68, 0.77 | 499; 80 |
+| JSON path | 0.53, 0.53, 0.59 | 0.56, 0.52, 0.51 | 613; 94 |
+| JSON grouping | 0.52, 0.61, 0.64 | 0.52, 0.58, 0.50 | 826; 133 |
+| repeated JSON | 0.08, 0.08, 0.08 | 0.12, 0.10, 0.10 | 25; 6 |
+| wide JSON | 0.49, 0.60, 0.60 | 0.37, 0.42, 0.58 | 334; 96 |
+| five fields | 0.34, 0.38, 0.36 | 0.19, 0.24, 0.27 | 865; 194 |
+| rare field | 0.54, 0.53, 0.50 | 0.36, 0.38, 0.57 | 266; 87 |
+| deep JSON | 0.46, 0.60, 0.48 | 0.46, 0.67, 0.45 | 191; 75 |
+| JSON element | 0.41, 0.55, 0.61 | 0.41, 0.59, 0.74 | 199; 80 |
+| tag filter | 0.49, 0.67, 0.62 | 0.82, 0.89, 0.71 | 32; 10 |
+| tag list | 0.09, 0.08, 0.07 | 0.17, 0.16, 0.14 | 30; 10 |
+| tag grouping | 0.40, 0.44, 0.40 | 0.70, 0.65, 0.60 | 41; 12 |
+| label filter | 0.52, 0.45, 0.47 | 0.65, 0.64, 0.66 | 42; 11 |
+| key in array | 0.59, 0.60, 0.59 | 0.68, 0.73, 0.73 | 117; 27 |
+| code filter | 0.65, 0.61, 0.66 | 0.87, 0.82, 0.80 | 44; 12 |
+| array length | 0.65, 0.63, 0.59 | 0.92, 0.78, 0.80 | 16; 5 |
+| element | 0.61, 0.59, 0.67 | 0.74, 0.83, 0.83 | 30; 10 |
+| last element | 0.40, 0.41, 0.47 | 0.60, 0.61, 0.72 | 29; 10 |
+| two elements | 0.48, 0.55, 0.49 | 0.58, 0.71, 0.61 | 38; 12 |
+| guarded element | 0.82, 0.85, 0.81 | **1.04**, **1.19**, **1.10** | 33; 11 |
+| absent element | 0.23, 0.25, 0.26 | 0.43, 0.50, 0.50 | 20; 8 |
+| far element | **1.05**, 0.62, 0.70 | **1.55**, **1.05**, **1.37** | 53; 34 |
+| element by row | 0.74, 0.70, 0.80 | 0.92, 0.96, **1.03** | 45; 13 |
+| key element | 0.30, 0.31, 0.39 | 0.38, 0.44, 0.50 | 65; 16 |
+| label element | 0.37, 0.41, 0.40 | 0.60, 0.51, 0.60 | 70; 18 |
+| top elements | 0.39, 0.51, 0.49 | 0.78, 0.68, 0.67 | 32; 9 |
+| slice | 0.41, 0.47, 0.43 | 0.61, 0.51, 0.56 | 96; 23 |
+| array position | **1.02**, **1.22**, 0.93 | **1.05**, **1.10**, **1.04** | 85; 18 |
+| array maximum | 0.52, 0.55, 0.50 | 0.62, 0.59, 0.63 | 70; 16 |
+| long arrays | 0.36, 0.25, 0.22 | 0.48, 0.38, 0.39 | 77; 47 |
+| unnest | 0.16, 0.17, 0.17 | 0.78, 0.55, 0.77 | 26; 19 |
+| joined unnest | 0.37, 0.37, 0.34 | 0.52, 0.46, 0.47 | 139; 30 |
+| array sum | 0.53, 0.55, 0.53 | 0.67, 0.66, 0.66 | 80; 18 |
+| any element | 0.08, 0.07, 0.07 | 0.11, 0.11, 0.13 | 326; 78 |
+| unnest numbers | 0.35, 0.43, 0.38 | 0.52, 0.59, 0.64 | 68; 18 |
+
+The aim of at most DuckDB's time holds in every run for 33 queries by CPU time, and for 31 by wall time. It **is missed** for the others. Against DuckDB with 4 threads, only `far element` has a median wall time above 1, at 1.05.
+These runs were not profiled, so the figures show only this much of what stands in the way:
+
+| Query | Obstacle |
+|---|---|
+| `array position` | It takes twice the CPU time of `code filter`, which searches the same column, and is a tie with DuckDB. |
+| `far element` | It keeps 1.6 of the 8 cores busy, as does `long arrays` on the same 375,000 rows. Each chunk is also read and verified whole for one element of 128. |
+| `guarded element`, `element by row` | They take less CPU time than DuckDB, but keep only 3.0 and 3.5 cores busy during their 11 and 13 ms. |
 
 ## Next
 

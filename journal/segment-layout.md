@@ -134,7 +134,7 @@ A time is recognized by its rank correlation with the row ids, and concurrent ap
 the sample's points are short and go one way. A rule by the column's type would miss times and sequence numbers in integers, and one by the containers' bounds would exclude a routing key.
 
 With 45 million rows the script then finished. Each node had 0.63 GB, and the load average was 90, so the rates are mostly noise: the mix had 3,556 queries a second cached, 3,827 with 224 MiB, and 1,381 with 3,000
-reads a second too, of which it used 333. The p99s were 36, 30 and 114 ms. **Two thirds of the cached rate at a tenth of the memory is not shown**; that needs 20 GB of disk and quiet cores.
+reads a second too, of which it used 333. The p99s were 36, 30 and 114 ms. The full size followed [on quiet cores](#a-tenth-of-the-data-in-memory).
 
 ## Losing nodes with cold disks
 
@@ -161,3 +161,20 @@ Scans of the containers in place of a lost copy run at nice 15, two requests at 
 
 With empty caches, 14 region queries took 9.4 reads on average: 12 took at most 12, one 15 and one 28. The number follows the partitions, segments and leaves that a square overlaps, each of which costs a read
 of a directory or of a run. By the model above, reading gaps of 128 kB would save a third of the reads for twice the bytes, which a disk of 3,000 IOPS and 125 MB/s delivers later. So **the worst case stays over 12**.
+
+## A tenth of the data in memory
+
+That script, which is not in this repository, ran once at commit `23305401` with 180 million rows: 6 nodes of 2.23 GB, 32 concurrent queries, and trials of 3 s. The nodes and the generator had 8 cores, and other benchmarks
+used the other cores and the disk. No query failed, and no answer was wrong.
+
+| Queries/s; p99, ms | 16 GiB for all nodes | 224 MiB each | And 3,000 reads a second |
+|---|---|---|---|
+| The mix | 2,667; 50 | 4,946; 19 | 3,475; 25 |
+| Regions | 3,791; 28 | 6,231; 11 | 5,557; 15 |
+| Lookups | 6,372; 15 | 7,731; 12 | 8,782; 8 |
+| Aggregates | 2,850; 39 | 2,956; 34 | 1,599; 115 |
+| Programs | 4,709; 20 | 5,511; 16 | 5,509; 15 |
+
+The aim is two thirds of the cached rate at a p99 of 100 ms. The mix has 130% of the first column's rate, but that column is a poor baseline: it came right after the builds, still read the disk once for each query, and is
+slower than the second. Against the second, it has 70%, so the aim holds narrowly at best, and a fully cached rate above 5,200 would miss it. The disk is the limit: the mix takes 2,435 of the 3,000
+reads, and aggregates alone take 2,902, at 11 reads each.

@@ -39,7 +39,7 @@ Smaller partitions, whose tables would fit the L2 cache, lost. Each cell is the 
 
 ## What stands in the way
 
-The aim was 2.5 times DuckDB's wall time, and `arg_max` still takes 2.7 to 3.5 times its CPU time. No function has over a tenth of it:
+The aim was 2.5 times DuckDB's wall time. `arg_max` takes [2.25 times on cores of its own](exchanges.md#on-cores-of-their-own), and 2.7 to 3.5 times its CPU time under the load above. No function has over a tenth of it:
 
 | Share of the samples | Before (21.8 s) | After (14.0 s) |
 |---|---|---|

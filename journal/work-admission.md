@@ -48,7 +48,10 @@ With 2 clients the closed loop itself had rejections (390 in 5 s with an eighth,
 | Without it | 4.2 a second, on 4.1 cores | 131%, on 4.6 cores | 121%, on 4.4 cores |
 
 No admitted query timed out in either. In the second, the nodes spent no more CPU time for each answer than in the closed loop, so rejections wasted little. But the cores that they got
-changed from minute to minute, and the first run did not record them. So neither run decides whether the aim holds; that needs an idle machine.
+changed from minute to minute, and the first run did not record them. So neither run decides whether the aim holds.
+
+On 8 cores of its own, at commit `23305401`, one run met it. The closed loop had 10.8 answers a second. At 54 queries a second, 2 clients got 10.0 (93%) and 8 clients 10.5 (97%), all on 7.6 to 7.7 cores.
+The other queries were rejected, and none timed out.
 
 ## Exchanges
 
@@ -59,7 +62,7 @@ rejected it. The rate in an overload has not been measured.
 
 ## Next steps
 
-Measure this rule on an idle machine, and that of exchanges. These causes come from reading, and none has been confirmed.
+Measure the rule of exchanges. These causes come from reading, and none has been confirmed.
 
 - Of many noisy estimates, the lowest are admitted, and one high estimate starts 5 s of the lower limit. Average the cost over a statement's runs.
 - The first page of each rejected query is wasted. Replicas are chosen without regard to the long queue.
