@@ -386,3 +386,80 @@ Not run: growth to 160 nodes, large queries, and a 5-minute trial without faults
 **The question.** Since the whole day, placement spreads new containers, followers check append ids, busy nodes redirect scans, and a rack's copies share their rebuilds. None of that has run on 120 machines.
 Do they now hold 60,000 queries a second for 5 minutes, lose and regain a rack at 70,000 without a failure, and sustain 5 million rows a second? What does an update cost at a billion rows?
 One machine has neither the cores nor racks to lose.
+
+The build was cd542238, on 120 servers and at first 32 generators. Between trials, the generators that had lost the most time to their hosts were removed, down to 24. No server was. Hosts took 2 to 6% of the servers' time, and about
+half of one's. The last run lost 12 to 17%, so **differences from that run are not the code's alone**. Bare calls of 28 KB reached **330,000** a second (p50 3.6 ms, p99 20 ms), which is the limit of the query rates.
+Every figure is one trial. None of 42 million checked answers was wrong, and no append failed.
+
+| Phase | Measured | Limit | Half; 90%; last | Use of the 240 cores | Why the last were last |
+|---|---|---|---|---|---|
+| Loading | 40 s, or 25 million rows/s | 7 s, for 58 GB at the rate of bare calls | Generators: 22.5; 24.0; 39.7 s | Nodes 6%, tunnel and kernel 15%, disk wait 2%, stolen 4%, idle 74% | A slower machine, with 17% of its time stolen. The batches are divided in advance. |
+| First index builds, beside 600 concurrent queries | Over 90% of the newest day's regions used the index **from 9 s**, and p99 was under 100 ms **from 35 s**. 44 queries of the first 5 s timed out, and the longest append took **2.1 s**. | 5 s, for 1,230 core-seconds | Copies built: about 31; 34; 37 s | Builds 9%, scans 11%, network threads 10%, tunnel and kernel 23%, stolen 5%, idle 41% | Not traced. The index of keys ended 3 s before that of regions. |
+| 2,400 concurrent queries | **102,000 to 108,000 queries/s** after the first 5 s | 330,000 | A query: p50 22 ms, p99 53 ms | Scans 17%, network threads 13%, tunnel and kernel 21%, stolen 4%, idle 43% | The version, 16 ms of a scan's 20 on its node |
+| 60,000 queries/s for 5 minutes | **59,901 a second, none failed** | The same | A query: p50 16 ms, **p99 45 ms**; 63 ms in the worst 5 s | Scans 5%, network threads 15%, tunnel and kernel 19%, stolen 5%, idle 56% | Generators with 19 to 30% stolen had 48 to 78 ms, and the median one 36. |
+| 5 million rows/s for 5 minutes, beside 10,000 queries/s | **5.01 million a second**, until the table had 2.7 billion rows | 25 million, the rate of loading without indexes | An append: p50 74 ms, p99 254 ms. Generators: 300.1; 300.2; 300.3 s | Network threads 15%, indexes 5%, tunnel and kernel 21%, disk wait 1%, stolen 4%, idle 51% | The slowest 1% waited for staging (94 ms), publication (79) and seals (53), on many leaders. |
+
+| Load | Seconds | Answered/s | p50; p99, ms | Failed | Append p50; p99, ms | Version; core; scan, mean ms | Idle |
+|---|---|---|---|---|---|---|---|
+| Appends and table scans alone | 12 | | | | 28; 64 | | 88% |
+| 2,000/s | 12 | 1,977 | **7.4**; 24 | 0 | 29; 76 | 4.0; not printed; 0.5 | 86% |
+| 60,000/s | 300 | 59,901 | 16; 45 | 0 | 37; **120** | 11.7; 0.6; 0.4 | 56% |
+| 100,000/s | 12 | 99,661 | 20; 396, and 51 on the median generator | 0 | 40; 240 | 14.9; 1.9; 0.4 | 45% |
+| 1,500 concurrent, from cold clients | 10 | 79,725 | 16; **62** | 0 | 55; 383 | 12.4; 0.9; 0.3 | 52% |
+| 70,000/s, with the three faults below | 160 | 69,875 | 19; 80 | 0 | 46; 200 | 14.9; 1.3; 0.4 | 49% |
+| 50,000/s, with the five statements below | 25 | 49,867 | 19; **159** | 0 | 56; 308 | 23.3; 3.2; 0.4 | 43% |
+| 80,000/s, and 1.1 million rows/s | 20 | 79,883 | 30; 126, and 75 to 92 after 5 s | 0 | 70; **383**, and 153 to 178 after 5 s | 23.5; 3.3; 0.4 | 42% |
+| 10,000/s, and 5 million rows/s | 300 | 9,999 | 22; **103** | 0 | 74; 254 | 17.6; 1.0; 0.6 | 51% |
+
+The trials of 2,000 and 100,000 a second had the connections of an earlier trial. The other open loops had new clients, and 6 to 10 s of warm-up. The mean result was 28 KB. Nodes redirected 4 scans a second at 60,000 queries a second,
+90 at 100,000, and 670 in the closed loop of 2,400, which directly followed the first builds. At 60,000 they fetched rows twice a second, against 315 times in the last run.
+
+| Fault, at 70,000 queries a second | p99 in the first 5 s; the rest; the 5 s after, ms | Longest append, ms | Failed |
+|---|---|---|---|
+| A rack loses power for 15 s | 123; 146; 76 | 524 | 0 |
+| A rack is cut off for 25 s | 119; 55; 91 | 941 | 0 |
+| A rack loses power for 55 s, so that its copies are replaced | 97; 63; 33 | 741 | 0 |
+
+The worst window of 5 s had 183 ms, at the first rack's return. Over the trial, nodes extracted 70 pages a second for their own copies, against 51 without faults, and 14 for shared shuffles, against none. Restarts reset 24 nodes' counters, so those are lower bounds.
+
+| Statement on 1.15 billion rows, from a new `restow sql` process | Alone, s | Beside 50,000 queries/s, s | Bytes received, alone |
+|---|---|---|---|
+| `count(DISTINCT shipment_id)` | 2.6 | 3.7 | 328 KB |
+| The top 10 shipments by count | 2.1 | 3.5 | 180 KB |
+| Each device's latest row, 154,320 in all | 2.99 | 3.3 | 5.1 MB |
+| The top 10 of device and hour | 2.5 | 4.2 | 94 KB |
+| `lag` over the whole table | 5.1 | 6.6 | 23 KB |
+
+The benchmark's oracle does not cover these five, so their answers are unchecked.
+
+| Change of about 1,200 rows, 24 times, beside 2,000 queries/s from new clients | p50; longest, ms | A lookup plus an append in that trial, ms | Ratio | Ratio to the 36 ms of warm clients |
+|---|---|---|---|---|
+| `DELETE` of four recent shipments | 78; 158 | 60 | 1.3 | 2.2 |
+| `UPDATE` of four shipments of any age | 93; 329 | 55 | 1.7 | 2.6 |
+
+**5 million rows a second [no longer collapse](append-collapse.md).** Append p99 was 180 to 530 ms in every window of 5 s, with no trend, and the longest append took 1.2 s. No node used over 62% of its memory limit.
+
+| At that rate | The last run | This one |
+|---|---|---|
+| Pushes for each append | 114 | 78 |
+| Checks of seals, a second | 966 | 0.1 |
+| Reads of routes, a second | 731 | 282 |
+| Blocks uploaded in three calls, a second | 81 | Under 0.1 |
+| Fetches of rows, a second | 1,985 | 142 |
+| An id check; a version, mean ms | 367; 109 | 10; 18 |
+
+### What stands in the way
+
+| Target | Measured | Obstacle |
+|---|---|---|
+| Queries at p99 ≤ 100 ms beside 5 million rows a second | 103 ms; 100 after the first 5 s, and at most 100 in 41 of 60 windows | The version takes 18 ms on average, against 4 on idle servers, and new rows 3 ms. Network threads waited for a core as long as they ran, although half of the cores were idle. |
+| No append over 1 s during the first builds | 2.1 s | Append p99 was 1.5 s in the first 5 s, when no index served and 600 queries scanned the containers, and at most 0.3 s afterwards. The slowest 1% spent 620 ms of their 1,160 in retries and uploads in three calls. |
+| 1.1 million rows a second at 80% of the peak, with append p99 ≤ 250 ms | 383 ms, at 74 to 78% of the peak | Only the first 5 s, in which the append rate stepped up on new producers, exceeded it. The trial was too short to dilute them. A version read took 16 ms of a mean append's 85, and its publication 26. |
+| Queries at p99 ≤ 100 ms beside large statements | 159 ms, against 27 ms before them | The version rose from 12 to 23 ms, and the wait for a core only to 3 ms. Exchanges had 4% of the cores, so the likely cause is their traffic, which shares the network threads and the tunnel with the version reads. |
+| 100,000 queries a second at p99 ≤ 100 ms | 396 ms | One generator lost 36% of its time, and had 758 ms. The other 28 had 49 to 60 ms. |
+| Twice the limit, or 165,000 queries a second | 108,000 in a closed loop; no higher rate was offered | The servers were 43% idle. Four fifths of a scan's time on its node is the version, whose reads stay at about 21,000 a second from 50,000 queries a second on. |
+| Checking a trial in 15 s | 2 to 12 s for trials of up to 55 s; 18, 24 and 82 s for the longer ones | The time follows the answers and the new rows. |
+
+Nodes also read 37 to 450 MB/s from their disks, more as the run went on, even at 2,000 queries a second. That was not traced.
+Nodes logged no error, but 2,581 warnings that a build asked a node without a replica of the container.
+Not run: one slow node, growth to 160 nodes, and the whole day on this build.
